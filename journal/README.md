@@ -137,6 +137,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 ### Sharing and accounts
 
 - [publishing](decisions/publishing.md): published results, searches and tables.
+- [one-judge-of-batches](decisions/one-judge-of-batches.md): one function checks a live batch, and each refusal leaves a note.
 - [guarded-commits](decisions/guarded-commits.md): no commit lands under rights that were taken away.
 - [restrictions](decisions/restrictions.md): hiding a dataset.
 - [second-site](decisions/second-site.md): export and import.

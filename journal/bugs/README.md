@@ -12,6 +12,10 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Writes
 
+- [A batch that contradicted its run was acknowledged in a shared commit](shared-commit-skips-resend-check.md)
+- [A refused batch came back in a restore](refused-batch-returns.md)
+- [A repair under way went on yielding after a second failure](repair-yields-at-no-tolerance.md)
+
 ### Live time: tables and cuts
 
 - [A count covered more time than its live time](b03-count-beyond-live-time.md)

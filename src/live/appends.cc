@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/mandate.h"
 #include "catalog/restore.h"
 #include "live/compaction.h"
 #include "live/live_steps.h"
@@ -23,6 +24,13 @@
 
 namespace corrow::dataset {
 
+// One upload.
+struct Appends::Call {
+  const Caller& caller;
+  const LiveBatch& batch;
+  std::vector<pb::Note::Batch> tries;  // The label of each copy of the batch that is whole on the disks.
+};
+
 // The live run as one view of the catalog has it.
 struct Appends::Saved {
   VersionId id;
@@ -36,6 +44,12 @@ struct Appends::Saved {
   std::optional<Nanos> watermark() const { return watermark_of(*version); }
 };
 
+// What a sound batch adds to the run.
+struct Appends::Verdict {
+  Interval step;
+  pb::Version stepped;  // The run with that step, but without the batch's rows.
+};
+
 // A whole batch, synced but not committed.
 struct Appends::Stored {
   Table rows;
@@ -46,7 +60,7 @@ struct Appends::Stored {
 
 // A batch that is stored, and waits for its turn. `mutex_` guards the flags.
 struct Appends::Early {
-  const LiveBatch& batch;
+  const Call& call;
   const Stored* stored;
   bool is_held = false;  // By a batch that is about to commit.
   bool is_saved = false;
@@ -75,6 +89,9 @@ size_t live_pack_bytes(const ObjectWriter& writer, RawRecords records) {
   return std::min(
       {std::max(raw_bytes(records) * 3 / 8, disks * kWorthASync), disks * kPackBytes, kLargestLivePack});
 }
+
+// Otherwise, whether a quota has room for a batch depends on other commits, and on the batches before it.
+bool is_free(const Caller& caller) { return caller.quota == 0; }
 
 // False if the run has left that watermark: it may be another try of this batch that has used up the quota.
 bool precheck_quota(Context& context, const Caller& caller, const LiveWriter& who,
@@ -151,13 +168,36 @@ Json confirm(Context& context, const LiveBatch& batch) {
   return answer;
 }
 
-// Nothing else on the disks would tell a recovery that this try could not be committed.
-void note_refusal(Context& context, const std::string& dataset, const pb::Note::Batch& label) {
-  pb::Note note;
-  note.set_dataset(dataset);
-  *note.mutable_batch() = label;
-  note.mutable_batch()->set_refused(true);
-  keep_note(context, note, kSteady);
+// Whether the client will be told that its batch was refused, rather than to ask again.
+bool is_refusal(const Error& error) {
+  try {
+    Mandate::check();
+  } catch (const Error& denial) {
+    if (denial.fault() == Fault::kDenied) return true;
+  }
+  return error.fault() != Fault::kRetry && error.fault() != Fault::kMissing;
+}
+
+// Nothing else on the disks would tell a recovery that these tries of one batch were never committed. Once
+// the run has reached their end, they may have been, and the memos show which try got it there.
+void note_refusal(Context& context, const std::string& dataset, std::span<const pb::Note::Batch> tries) {
+  const Mandate own = Mandate::of_node();
+  for (const pb::Note::Batch& label : tries) {
+    bool is_uncommitted = false;
+    context.catalog.transact([&](Transaction& transaction) {
+      require_recovered(transaction);
+      const std::string record = key::version({label.write(), label.run()});
+      const auto version = transaction.get<pb::Version>(record);
+      is_uncommitted = version && !version->freed() && watermark_of(*version) < label.step().end();
+      if (is_uncommitted) transaction.put(record, *version);  // A commit that timed out can't land any more.
+    });
+    if (!is_uncommitted) continue;
+    pb::Note note;
+    note.set_dataset(dataset);
+    *note.mutable_batch() = label;
+    note.mutable_batch()->set_refused(true);
+    keep_note(context, note, kSteady);
+  }
 }
 
 }  // namespace
@@ -179,15 +219,16 @@ class Appends::Group {
     appends_.version_changed_.notify_all();
   }
 
-  void gather(const LiveWriter& who, const Saved& saved) {
+  void gather(const Call& first, const Saved& saved) {
     try {
-      while (const Early* next = hold_next(who, saved.id)) {
-        if (!fits(*next, saved)) break;
-        pb::Version longer = version_;
-        add_step(longer, from_record(next->stored->label.step()), appends_.process_);
-        add_rows(longer, next->stored->label.added());
-        version_ = std::move(longer);
-        batches_.push_back(next->stored);
+      while (const Early* next = hold_next(first, saved.id)) {
+        const Stored& stored = *next->stored;
+        if (!has_room_for(stored)) break;
+        Verdict verdict = appends_.judge(next->call.batch, saved, version_, stored.rows).value();
+        if (verdict.step != from_record(stored.label.step())) break;
+        version_ = std::move(verdict.stepped);
+        add_rows(version_, stored.label.added());
+        batches_.push_back(&stored);
       }
     } catch (const Error& error) {
       spdlog::debug("a batch waits for its own turn: {}", error.what());
@@ -200,11 +241,14 @@ class Appends::Group {
   void set_saved() { are_saved_ = true; }
 
  private:
-  const Early* hold_next(const LiveWriter& who, VersionId run) {
+  // The commit is guarded by the rights of the `first` batch's account alone.
+  const Early* hold_next(const Call& first, VersionId run) {
     std::lock_guard lock(appends_.mutex_);
     const auto next = std::ranges::find_if(appends_.early_, [&](const Early* early) {
-      return early->stored && !early->is_held && !early->is_saved && early->batch.who.writer == who.writer &&
-             early->stored->label.write() == run.write && early->batch.after == watermark_of(version_);
+      const auto& [caller, batch, tries] = early->call;
+      return early->stored && !early->is_held && !early->is_saved && caller.account == first.caller.account &&
+             batch.who.writer == first.batch.who.writer && early->stored->label.write() == run.write &&
+             batch.after == watermark_of(version_);
     });
     if (next == appends_.early_.end()) return nullptr;
     held_.push_back(*next);
@@ -212,19 +256,13 @@ class Appends::Group {
     return *next;
   }
 
-  bool fits(const Early& next, const Saved& saved) {
-    const Stored& stored = *next.stored;
-    objects_ += stored.objects.size();
-    if (objects_ > kMostObjectsOfFollowers ||
-        step_of(next.batch, version_) != from_record(stored.label.step()))
-      return false;
-    const EventNumbers numbers(stored.rows);
-    for (const Stored* earlier : batches_) {
-      if (std::ranges::any_of(earlier->segments, std::bind_front(&EventNumbers::meets, &numbers)))
-        return false;
-    }
-    appends_.numbers_.check_new(saved.id, saved.segments, stored.rows);
-    return true;
+  // Uncommitted segments can't be searched for its numbers, so their ranges must settle that.
+  bool has_room_for(const Stored& next) {
+    objects_ += next.objects.size();
+    if (objects_ > kMostObjectsOfFollowers) return false;
+    const EventNumbers numbers(next.rows);
+    return std::ranges::none_of(batches_ | std::views::transform(&Stored::segments) | std::views::join,
+                                std::bind_front(&EventNumbers::meets, &numbers));
   }
 
   Appends& appends_;
@@ -280,8 +318,29 @@ Appends::Saved Appends::read_saved(const LiveBatch& batch) {
   return saved;
 }
 
-Appends::Stored Appends::store(const LiveBatch& batch, const Saved& saved, std::optional<Nanos> follows,
-                               Interval step, Table rows, size_t first_row) {
+std::optional<Appends::Verdict> Appends::judge(const LiveBatch& batch, const Saved& saved,
+                                               const pb::Version& version, const Table& rows) {
+  const std::optional<Nanos> watermark = watermark_of(version);
+  if (batch.start() < watermark) {
+    if (watermark != saved.watermark()) fail(Fault::kRetry, "it reaches back into an uncommitted batch");
+    compare_resent(context_.reader, batch, batch.rows_before(*watermark), version, saved.segments);
+    compare_resent_time(batch, *watermark, saved.recorded, saved.earlier);
+  }
+  if (batch.until <= watermark) return std::nullopt;
+  Verdict verdict{step_of(batch, version), version};
+  batch.present.refuse_future_step(context_, batch.who.run, batch.until, watermark);
+  if (rows.rows > 0) numbers_.check_new(saved.id, saved.segments, rows);
+  add_step(verdict.stepped, verdict.step, process_);
+  if (version.rows() == 0 && rows.rows > 0) {
+    refuse_coarse_start(batch.who.run, verdict.stepped.live().span().start(), times_of(rows).front(),
+                        batch.present.latest());
+  }
+  return verdict;
+}
+
+Appends::Stored Appends::store(Call& call, const Saved& saved, std::optional<Nanos> follows, Interval step,
+                               Table rows) {
+  const LiveBatch& batch = call.batch;
   Stored stored{std::move(rows)};
   pb::Note::Batch& label = stored.label;
   label.set_write(saved.id.write);
@@ -297,10 +356,11 @@ Appends::Stored Appends::store(const LiveBatch& batch, const Saved& saved, std::
   if (stored.rows.rows == 0) {
     *note.mutable_batch() = label;
     stored.objects = {write_note(context_, std::move(note), kSteady)};
+    call.tries.push_back(label);
     return stored;
   }
   const RawRecords records =
-      batch.records.empty() ? RawRecords() : RawRecords(batch.records).subspan(first_row);
+      batch.records.empty() ? RawRecords() : RawRecords(batch.records).last(stored.rows.rows);
   stored.objects = store_records(context_, pool_, {batch.who.dataset, saved.id.write}, stored.rows, records);
   for (const ObjectId& pack : stored.objects) *label.add_packs() = to_record(pack);
   pb::Version& added = *label.mutable_added();
@@ -312,34 +372,35 @@ Appends::Stored Appends::store(const LiveBatch& batch, const Saved& saved, std::
   *note.mutable_batch() = label;
   stored.segments = store_rows(context_, pool_, stored.rows, note);
   stored.objects.append_range(objects_of(stored.segments));
+  call.tries.push_back(label);
   return stored;
 }
 
 // A batch that has to wait for its turn is stored meanwhile, once the run's columns are known. A recovery may
 // bring back whatever is stored, and checks only its numbers. So it must pass all other checks first.
-std::optional<Appends::Stored> Appends::store_ahead(const LiveBatch& batch) {
-  const Saved saved = read_saved(batch);
-  const Nanos after = *batch.after;
-  if (saved.watermark() >= after || saved.version->rows() == 0 || batch.events.rows == 0 ||
-      batch.rows_before(after) > 0)
+std::optional<Appends::Stored> Appends::store_ahead(Call& call) {
+  const LiveBatch& batch = call.batch;
+  Saved saved = read_saved(batch);
+  if (saved.watermark() >= batch.after || saved.version->rows() == 0 || batch.events.rows == 0)
     return std::nullopt;
+  saved.segments.clear();  // Its numbers are looked up once, in its turn.
   pb::Version then = *saved.version;
-  then.mutable_live()->mutable_span()->set_end(after);
+  then.mutable_live()->mutable_span()->set_end(*batch.after);
   then.mutable_live()->clear_resumed();
+  Table rows = batch.new_rows(then);
   Interval step;
   try {
-    step = step_of(batch, then);
-    batch.present.refuse_future_step(context_, batch.who.run, batch.until, after);
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kInput) throw;
+    step = judge(batch, saved, then, rows).value().step;
+  } catch (const Error&) {
     return std::nullopt;  // It is judged in its turn.
   }
-  return store(batch, saved, after, step, batch.rows_to_store(*saved.version, 0, batch.events.rows), 0);
+  return store(call, saved, batch.after, step, std::move(rows));
 }
 
-bool Appends::wait_for_predecessor(const LiveBatch& batch, const Stored* ahead) {
+bool Appends::wait_for_predecessor(const Call& call, const Stored* ahead) {
+  const LiveBatch& batch = call.batch;
   const auto deadline = Clock::now() + kLongestWaitForPredecessor;
-  Early own{batch, ahead};
+  Early own{call, ahead};
   for (Duration patience = kWaitBeforeSync; Clock::now() < deadline; patience *= 2) {
     {
       std::unique_lock lock(mutex_);
@@ -360,24 +421,15 @@ bool Appends::wait_for_predecessor(const LiveBatch& batch, const Stored* ahead) 
        batch.who.run, *batch.after);
 }
 
-bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& saved, size_t first_new_row,
-                     std::optional<Stored> ahead) {
-  const Interval step = step_of(batch, *saved.version);
-  batch.present.refuse_future_step(context_, batch.who.run, batch.until, saved.watermark());
-  if (ahead && (ahead->label.follows() != saved.watermark() || from_record(ahead->label.step()) != step))
-    ahead.reset();
-  bool is_stored = ahead.has_value();
-  Stored stored =
-      ahead ? *std::move(ahead)
-            : Stored{batch.rows_to_store(*saved.version, first_new_row, batch.events.rows - first_new_row)};
+bool Appends::extend(Call& call, const Saved& saved, std::optional<Stored> ahead) {
+  const auto& [caller, batch, tries] = call;
+  bool is_stored = ahead && ahead->label.follows() == saved.watermark();
+  Stored stored = is_stored ? *std::move(ahead) : Stored{batch.new_rows(*saved.version)};
   const Table& rows = stored.rows;
-  if (rows.rows > 0) numbers_.check_new(saved.id, saved.segments, rows);
-  pb::Version stepped = *saved.version;
-  add_step(stepped, step, process_);
-  if (stepped.rows() == 0 && rows.rows > 0) {
-    refuse_coarse_start(batch.who.run, stepped.live().span().start(), times_of(rows).front(),
-                        batch.present.latest());
-  }
+  const std::optional<Verdict> verdict = judge(batch, saved, *saved.version, rows);
+  if (!verdict) return true;
+  const auto& [step, stepped] = *verdict;
+  is_stored = is_stored && from_record(stored.label.step()) == step;
   // The commit decides, but a refusal then costs a note.
   if (!precheck_quota(context_, caller, batch.who, saved.watermark())) return false;
   if (!saved.watermark() && rewind_for(context_, batch.who, step)) return false;
@@ -388,18 +440,16 @@ bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& 
     const bool goes_alone = group.has_value();
     group.reset();
     if (!std::exchange(is_stored, false))
-      stored = store(batch, saved, saved.watermark(), step, std::move(stored.rows), first_new_row);
+      stored = store(call, saved, saved.watermark(), step, std::move(stored.rows));
     pb::Version next = stepped;
     add_rows(next, stored.label.added());
     group.emplace(*this, stored, std::move(next));
-    if (!goes_alone) group->gather(batch.who, saved);
+    if (!goes_alone) group->gather(call, saved);
     return std::vector(std::from_range,
                        group->batches() | std::views::transform(&Stored::objects) | std::views::join);
   };
   bool committed = false;
-  bool is_uncharged = false;
   const auto record = [&](Transaction& transaction) {
-    is_uncharged = false;
     require_recovered(transaction);
     // Loads go on beside appends: only a run's first batch depends on the other runs.
     const auto table = saved.watermark() ? context_.tables.latest(transaction.unguarded(), batch.who.dataset)
@@ -408,9 +458,7 @@ bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& 
     committed = id == saved.id && watermark_of(*version) == saved.watermark();
     if (!committed) return false;
     if (!saved.watermark()) check_is_latest(*table, batch.who.run, step);
-    is_uncharged = true;
     charge(context_, transaction, caller, batch.who.dataset, id.write);
-    is_uncharged = false;
     if (rows.rows == 0) put_run_note(transaction, id, stored.objects.front());
     put_live_version(transaction, batch.who.dataset, id, group->version());
     uint64_t first_row = version->rows();
@@ -427,13 +475,7 @@ bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& 
     claim_compaction(transaction, batch.who.dataset, id, context_.options.self);
     return true;
   };
-  try {
-    write_and_commit(context_, write, record);
-  } catch (const Error& error) {
-    if (is_uncharged && error.fault() == Fault::kConflict)
-      note_refusal(context_, batch.who.dataset, stored.label);
-    throw;
-  }
+  write_and_commit(context_, write, record);
   if (!committed) return false;
   group->set_saved();
   uint64_t end_row = saved.version->rows();
@@ -445,31 +487,34 @@ bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& 
   return true;
 }
 
-Json Appends::run(const Caller& caller, const Json& request, const Upload& upload) {
-  const LiveBatch batch(request, upload, memory_, std::bind_front(&Appends::is_early, this));
-  const bool confirms = flag_of(request, "confirm");
-  // Whether a quota has room for it depends on other commits, and on the batches before it.
-  const bool is_free = caller.quota == 0;
-  if (confirms || !is_free || !goes_on_from_view(batch)) context_.catalog.sync();
-  if (confirms) return confirm(context_, batch);
-  std::optional<Stored> ahead = batch.after && is_free ? store_ahead(batch) : std::nullopt;
+uint64_t Appends::save(Call& call) {
+  const auto& [caller, batch, tries] = call;
+  std::optional<Stored> ahead = batch.after && is_free(caller) ? store_ahead(call) : std::nullopt;
   uint64_t revision = latest_revision(context_.catalog.view(), batch.who.dataset);
-  bool is_saved = batch.after && wait_for_predecessor(batch, ahead ? &*ahead : nullptr);
+  bool is_saved = batch.after && wait_for_predecessor(call, ahead ? &*ahead : nullptr);
   // Another try of this batch, here or on another node, may commit first. Then this one is a resend.
   while (!is_saved) {
     const Saved saved = read_saved(batch);
     revision = saved.revision;
-    size_t resent = 0;
-    if (const std::optional<Nanos> watermark = saved.watermark()) {
-      resent = batch.rows_before(*watermark);
-      compare_resent(context_.reader, batch, resent, *saved.version, saved.segments);
-      compare_resent_time(batch, *watermark, saved.recorded, saved.earlier);
-      if (batch.until <= *watermark) break;
-    }
     with_usage(
-        context_,
-        [&] { is_saved = extend(caller, batch, saved, resent, std::exchange(ahead, std::nullopt)); },
+        context_, [&] { is_saved = extend(call, saved, std::exchange(ahead, std::nullopt)); },
         caller.working);
+  }
+  return revision;
+}
+
+Json Appends::run(const Caller& caller, const Json& request, const Upload& upload) {
+  const LiveBatch batch(request, upload, memory_, std::bind_front(&Appends::is_early, this));
+  const bool confirms = flag_of(request, "confirm");
+  if (confirms || !is_free(caller) || !goes_on_from_view(batch)) context_.catalog.sync();
+  if (confirms) return confirm(context_, batch);
+  Call call{caller, batch};
+  uint64_t revision = 0;
+  try {
+    revision = save(call);
+  } catch (const Error& error) {
+    if (is_refusal(error)) note_refusal(context_, batch.who.dataset, call.tries);
+    throw;
   }
   const CatalogView view = context_.catalog.view();
   return written(view, *context_.tables.holding(view, batch.who.dataset, revision, {&batch.who.run, 1}));

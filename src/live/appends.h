@@ -18,7 +18,9 @@ class Appends {
   void upkeep() { numbers_.upkeep(); }
 
  private:
+  struct Call;
   struct Saved;
+  struct Verdict;
   struct Stored;
   struct Early;
   class Group;
@@ -26,15 +28,21 @@ class Appends {
   bool goes_on_from_view(const LiveBatch& batch);
   bool is_early(const LiveBatch& batch);
   Saved read_saved(const LiveBatch& batch);
-  // Stores the batch from `first_row` on, to follow the watermark `follows`. `rows` are those rows.
-  Stored store(const LiveBatch& batch, const Saved& saved, std::optional<Nanos> follows, Interval step,
-               Table rows, size_t first_row);
-  std::optional<Stored> store_ahead(const LiveBatch& batch);
+  // Makes every check of the batch against the run, and throws kInput or kConflict if one fails. Returns
+  // nullopt if the run has all of the batch. `version` is the saved run's, or what uncommitted batches will
+  // make of that: a batch that reaches back into those can't be judged yet, which is kRetry. `rows` are the
+  // batch's new_rows().
+  std::optional<Verdict> judge(const LiveBatch& batch, const Saved& saved, const pb::Version& version,
+                               const Table& rows);
+  // Stores the batch's last `rows`, to follow the watermark `follows`.
+  Stored store(Call& call, const Saved& saved, std::optional<Nanos> follows, Interval step, Table rows);
+  std::optional<Stored> store_ahead(Call& call);
   // True if the batch before it has taken it along, so that it is saved.
-  bool wait_for_predecessor(const LiveBatch& batch, const Stored* ahead);
+  bool wait_for_predecessor(const Call& call, const Stored* ahead);
   // False if the run changed meanwhile. `ahead` has the new rows, if they are on the disks already.
-  bool extend(const Caller& caller, const LiveBatch& batch, const Saved& saved, size_t first_new_row,
-              std::optional<Stored> ahead);
+  bool extend(Call& call, const Saved& saved, std::optional<Stored> ahead);
+  // Returns a revision of the dataset at which the batch is in the run.
+  uint64_t save(Call& call);
 
   Context& context_;
   AppendMemory memory_;

@@ -54,6 +54,8 @@ LiveBatch::LiveBatch(const Json& request, const Upload& upload, AppendMemory& me
   }
 }
 
+Nanos LiveBatch::start() const { return since.value_or(events.rows > 0 ? times_of(events).front() : until); }
+
 size_t LiveBatch::rows_before(Nanos time) const {
   return events.rows == 0 ? 0 : std::ranges::lower_bound(times_of(events), time) - times_of(events).begin();
 }
@@ -64,6 +66,11 @@ Table LiveBatch::rows_to_store(const pb::Version& version, size_t first, size_t 
   if (version.rows() > 0) rows = conform(std::move(rows), schema_of(version));
   addresses_of(rows);
   return rows;
+}
+
+Table LiveBatch::new_rows(const pb::Version& version) const {
+  const size_t first = version.live().has_span() ? rows_before(version.live().span().end()) : 0;
+  return rows_to_store(version, first, events.rows - first);
 }
 
 void LiveBatch::receive(const Json& request, const Upload& upload, const IsEarly& is_early) {

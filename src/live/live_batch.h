@@ -14,9 +14,13 @@ struct LiveBatch {
   using IsEarly = std::function<bool(const LiveBatch&)>;
   LiveBatch(const Json& request, const Upload& upload, AppendMemory& memory, const IsEarly& is_early);
 
+  // The earliest time that the batch says anything about.
+  Nanos start() const;
   size_t rows_before(Nanos time) const;
   // Rows [first, first + count) in the columns of the run `version`, with addresses yet to be filled in.
   Table rows_to_store(const pb::Version& version, size_t first, size_t count) const;
+  // The same for all rows from that run's watermark on.
+  Table new_rows(const pb::Version& version) const;
 
   LiveWriter who;
   Nanos until;

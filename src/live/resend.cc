@@ -13,7 +13,7 @@ namespace corrow::dataset {
 void compare_resent(ObjectReader& source, const LiveBatch& batch, size_t count, const pb::Version& version,
                     std::span<const SegmentInfo> segments) {
   const Nanos end = std::min(batch.until, version.live().span().end());
-  const Nanos start = batch.since.value_or(count > 0 ? times_of(batch.events).front() : end);
+  const Nanos start = batch.start();
   if (start >= end) return;
   Table resent = batch.rows_to_store(version, 0, count);
   if (count > 0 && !batch.records.empty())

@@ -1,9 +1,10 @@
 #include <future>
 
+#include "base/mandate.h"
 #include "index/segment_writer.h"
+#include "recovering.h"
 #include "snapshots/run_table.h"
 #include "support/errors.h"
-#include "writer.h"
 
 namespace corrow::dataset {
 namespace {
@@ -117,6 +118,70 @@ TEST(Appends, ABatchThatRepeatsANumberEndsItsGroup) {
     Writer{site, 1, "another"}.open();
     EXPECT_EQ(fault_of([&] { stranded.get(); }), Fault::kConflict);
     EXPECT_EQ(site[1].read().size(), 3U);
+  }
+}
+
+// The batch's call loses its rights once the batch is on the disks, and then sets `stored`.
+void append_until_barred(const Writer& writer, const Event& event, Json request, std::promise<void>& stored) {
+  const auto is_barred = std::make_shared<std::atomic<bool>>();
+  const Mandate mandate([&] {
+    if (*is_barred) fail(Fault::kDenied, "barred");
+  });
+  writer.site[0].writer.after_next_segment([&] {
+    *is_barred = true;
+    stored.set_value();
+  });
+  request.update(writer.identity());
+  writer.site[0].send("append", upload_of(make_batches({event})), request, {.account = "barred"});
+}
+
+TEST(Appends, ABatchWhoseCommitWasDeniedStaysAwayAfterARestore) {
+  Site site({.upkeep_period = 5ms}, 5);
+  const Writer writer{site, 1};
+  writer.open();
+  writer.append({{5, 1, 0, 0, "raw"}}, 10);
+  std::promise<void> stored;
+  const auto append = [&] { append_until_barred(writer, {15, 1, 1, 0, "raw"}, {{"until", 20}}, stored); };
+  EXPECT_EQ(fault_of(append), Fault::kDenied);
+  recover(site, {});
+  EXPECT_EQ(site[1].read().size(), 1U);
+}
+
+TEST(Appends, AGroupTakesNoBatchOfAnotherAccount) {
+  Site site({.upkeep_period = 5ms}, 5);
+  const Writer writer{site, 1};
+  writer.open();
+  writer.append({{5, 1, 0, 0, "raw"}}, 10);
+  std::promise<void> stored;
+  auto barred = std::async(std::launch::async, [&] {
+    append_until_barred(writer, {25, 1, 2, 0, "raw"}, {{"after", 20}, {"until", 30}}, stored);
+  });
+  stored.get_future().wait();
+  writer.append({{15, 1, 1, 0, "raw"}}, 20, {{"after", 10}});
+  EXPECT_EQ(fault_of([&] { barred.get(); }), Fault::kDenied);
+  EXPECT_EQ(site[1].read().size(), 2U);
+  recover(site, {});
+  EXPECT_EQ(site[1].read().size(), 2U);
+}
+
+TEST(Appends, AnEarlyBatchThatContradictsTheRunIsNeitherTakenAlongNorRecovered) {
+  for (const size_t node : {0, 1}) {
+    Site site({.upkeep_period = 5ms}, 5);
+    const Writer writer{site, 1};
+    writer.open();
+    writer.append({{5, 1, 0, 0, "raw"}}, 10);
+    std::promise<void> received;
+    auto early = std::async(std::launch::async, [&] {
+      Json request = writer.identity();
+      request.update({{"since", 12}, {"after", 20}, {"until", 30}});
+      site[node].send(
+          "append", upload_of(make_batches({{25, 1, 2, 0, "raw"}}), [&] { received.set_value(); }), request);
+    });
+    received.get_future().wait();
+    writer.append({{15, 1, 1, 0, "raw"}}, 20, {{"after", 10}});
+    EXPECT_THAT([&] { early.get(); }, Fails(Fault::kConflict, "1 events are saved, and it has 0"));
+    recover(site, {});
+    EXPECT_EQ(site[1].read().size(), 2U);
   }
 }
 
