@@ -13,7 +13,7 @@ A missing proof errs the other way, and events guard that side: they can only re
 | Guard | Catches |
 |---|---|
 | The alarm hears each member's whole cut | Any long stretch that a table shuts |
-| Where a table is NaN, 0 or negative, some member must pass | Short ones, and those of rare members. `efficiency` doesn't lift it |
+| Where a table is NaN, 0 or negative, one of the events that it calibrates must pass | Short ones, and those of rare members. For a member, `efficiency` doesn't lift it |
 
 ## Choices within that
 
@@ -33,6 +33,20 @@ Tables by place or part alone still imply cuts (`with_tables_spelled_out`), for 
 
 The parts that a pair needs are worked out when the search is parsed, for every output. The other way was to refuse a count whose live time is shorter, but nothing in a count says that it will be divided.
 To make the two agree, the set may not depend on what only rates have. So for pairs across parts, `by` no longer narrows it, which can cost live time but changes no rate's expectation.
+
+## What it cost
+
+Seconds for calibrated rates of a million events in 200 runs, on five nodes that shared three cores of a busy machine, three calls each:
+
+| The scale is by | 0.9.0 | Now |
+|---|---|---|
+| Run | 0.04 to 0.10 | 0.04 to 0.12 |
+| Time, in 2,000 bins | 0.05 to 0.06 | 0.09 to 0.10 |
+| Time, in 100,000 bins | 0.6 to 0.7 | 1.7 to 2.1 |
+
+Each stretch is judged again for each trial of `dt`, on each node. The hope that `src/live_time` would shrink failed: it grew by about 200 lines, for the proofs by stretch and the guard on odd cells, which the rules by form had lacked.
+
+Two mistakes showed only in drawn searches with `dt` above 0. The guard looked at the prompts' times for the delayed event too, and missed 4 ns. And it asked for delayed events in the first `dt` after a pause, which no prompt reaches.
 
 ## What events can't show
 

@@ -45,6 +45,11 @@ std::vector<Silence> that_matter(std::vector<Silence> silences, const Need& need
   return silences;
 }
 
+bool is_excused(const Need& need, const SearchSpec& search) {
+  return need.is_named || std::ranges::contains(search.efficiency, need.name) ||
+         std::ranges::contains(search.efficiency, alarm_name(need));
+}
+
 // When no live probe needs the events, of those times in which they may be missing for that very reason.
 PartTimes times_unneeded(const Plan& plan, const Detector& detector, const PairParts& pairs,
                          const Watch& need) {
@@ -54,7 +59,8 @@ PartTimes times_unneeded(const Plan& plan, const Detector& detector, const PairP
   const Nanos dt = plan.request.probes.dt.low, later = need.member == kDelayed ? dt : 0;
   const expr::Subject place = plan.search().shifts ? need.member.value() : kPrompt;
   auto shut = [&, reach = times_in_reach(plan)](const Fixed& fixed) {
-    return times_without(reach, prompts_for(probe_times(plan, place, {dt, dt}, fixed), {-later, -later}));
+    return times_without(
+        reach, prompts_for(common_times(reach, probe_times(plan, place, {dt, dt}, fixed)), {-later, -later}));
   };
   unneeded.all = shut({});
   if (!pairs.lie_in_one() && !(pairs.is_by_part() && need.member == kPrompt)) return unneeded;
@@ -205,11 +211,10 @@ std::vector<Silence> Alarm::without_any(const Asked& asked, const PairParts& pai
 }
 
 void Alarm::require_none(const Plan& plan, const PairParts& pairs, const Json& request) {
-  const std::vector<std::string>& named = plan.search().efficiency;
   std::vector<Asked> all_asked;
   for (const auto& [index, need] : std::views::enumerate(pairs.needs()))
-    if (!need.table && !need.is_named && expr::can_fail(need.watched) && expr::can_pass(need.watched) &&
-        !std::ranges::contains(named, need.name) && !std::ranges::contains(named, alarm_name(need)))
+    if (!need.table && !is_excused(need, plan.search()) && expr::can_fail(need.watched) &&
+        expr::can_pass(need.watched))
       all_asked.emplace_back(index, need, times_unneeded(plan, detector_, pairs, need));
   for (const Nanos witnessed : {least_limit_, Nanos{0}}) watch(all_asked, request, witnessed);
 
@@ -242,11 +247,11 @@ void Alarm::require_none(const Plan& plan, const PairParts& pairs, const Json& r
       what, efficiency_with(plan.search().efficiency, names), as_off(detector_, few_that_cover(all)));
 }
 
-void require_members_in_odd_cells(const Plan& plan, const Detector& detector, const PairParts& pairs,
-                                  const TimeSet& times, const Json& request, const Ask& ask) {
+void require_events_in_odd_cells(const Plan& plan, const Detector& detector, const PairParts& pairs,
+                                 const TimeSet& times, const Json& request, const Ask& ask) {
   using expr::Expression;
   for (const auto& [index, need] : std::views::enumerate(pairs.needs())) {
-    if (!need.table) continue;
+    if (!need.table || (!need.member && is_excused(need, plan.search()))) continue;
     const TimeSet odd_somewhere = times_open(plan, need.odd_cell, times);
     if (odd_somewhere.empty()) continue;
     const Expression positive =
@@ -260,8 +265,10 @@ void require_members_in_odd_cells(const Plan& plan, const Detector& detector, co
       };
       TimeSet own = is_allowed ? open(need.odd_cell, detector.undeclared(odd_somewhere, part)) : TimeSet();
       own = times_without(own, open(positive, own));
-      // A part in which the member can never pass is as one that a cut leaves out.
-      if (own.empty() || open(need.cut, times).empty()) continue;
+      // A part in which such an event can never pass is as one that a cut leaves out.
+      if (own.empty() ||
+          (open(need.cut, times).empty() && (need.member || !times_open(plan, need.cut, times).empty())))
+        continue;
       if (!unneeded) unneeded = times_unneeded(plan, detector, pairs, need);
       for (const Interval& each : times_without(own, unneeded->of(part))) doubts.push_back({part, each});
     }
@@ -273,15 +280,18 @@ void require_members_in_odd_cells(const Plan& plan, const Detector& detector, co
     std::erase_if(doubts,
                   [&](const Silence& each) { return seen.contains(detector.labels[each.part.value()]); });
     if (doubts.empty()) continue;
+    const std::string or_named =
+        need.member ? ""
+                    : std::format(" If its events truly come and go, give {}.",
+                                  efficiency_with(plan.search().efficiency, {alarm_name(need)}));
     fail(
         Fault::kInput,
-        "live time: the table {} is NaN, 0 or negative in {} {}, and no event shows that {} can pass then. "
-        "If "
-        "that time is to be left out, write NaN in the table, or add the lines below to `quality`. If it was "
-        "live, add them with [[quiet]] for [[off]].\n{}",
+        "live time: the table {} is NaN, 0 or negative in {} {}, and no event shows that {} can pass then.{} "
+        "If that time is to be left out, add the lines below to `quality`. If it was live, add them with "
+        "[[quiet]] for [[off]].\n{}",
         expr::quote(need.table->root().table->name),
         detector.text_of(detector.labels[doubts[0].part.value()]), when(doubts[0].times, *plan.timeline),
-        expr::quote(need.name), as_off(detector, few_that_cover(doubts)));
+        expr::quote(need.name), or_named, as_off(detector, few_that_cover(doubts)));
   }
 }
 

@@ -61,10 +61,10 @@ class Alarm {
   std::vector<Watched> watched_;
 };
 
-// Where a table that scales or limits a member is NaN, 0 or negative, and no proof takes the time out, a
-// member must pass, or `quality` must declare the time. `plan` is that of `request`, and `times` are
-// recorded. Throws kInput.
-void require_members_in_odd_cells(const Plan& plan, const Detector& detector, const PairParts& pairs,
-                                  const TimeSet& times, const Json& request, const Ask& ask);
+// Where a table that scales or limits a need's events is NaN, 0 or negative, and the time is live, one of
+// them must pass, or `quality` must declare the time. `plan` is that of `request`, and `times` are recorded.
+// Throws kInput.
+void require_events_in_odd_cells(const Plan& plan, const Detector& detector, const PairParts& pairs,
+                                 const TimeSet& times, const Json& request, const Ask& ask);
 
 }  // namespace corrow

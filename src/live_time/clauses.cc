@@ -13,7 +13,7 @@
 namespace corrow {
 namespace {
 
-using expr::Expression, expr::Input, expr::Node, expr::Op, expr::Source;
+using expr::Expression, expr::Input, expr::Node, expr::Op;
 
 // Whether it reads event numbers other than to thin the events evenly, as `event % 10 == 0` does.
 bool picks_events(const Expression& test) {
@@ -81,8 +81,8 @@ class Sorter {
           std::format("by {}, this cut drops some pairs for the events around them and not others. If it is "
                       "a veto, move it into `vetoes`, where it holds for every pair",
                       expr::quote(name)));
-    for (const Need& need : pairs_.needs()) {
-      if (need.member || need.is_of_veto || need.is_named) continue;
+    for (const Watch& need : pairs_.needs()) {
+      if (need.member || need.table || need.is_of_veto || need.is_named) continue;
       for (const Clause& clause : clauses_of(need.cut, search_.named))
         if (const std::string cause = cause_of_change(clause.cut);
             !cause.empty() && !clause.is_named && !only_calibrates(clause.cut, detector_))

@@ -36,7 +36,7 @@ double slope_of(const Node& node, std::string_view column) {
 std::optional<TimeSet> over_range(const Expression& cut, Offsets dt,
                                   const std::function<std::optional<TimeSet>(Nanos dt)>& open_at) {
   const auto [least, greatest] = std::minmax(dt.low, dt.high);
-  const auto first = open_at(least);
+  auto first = open_at(least);
   if (!first || least == greatest || std::ranges::none_of(cut.inputs(), [](const Input& input) {
         return is_run_or_time(input) && input.subject == Subject::kDelayed;
       }))
@@ -71,24 +71,22 @@ TimeSet times_passing(const Plan& plan, std::span<const Clause> clauses, Offsets
         clause.is_named && may_limit_scores(clause.cut, search) ? with_any_scores(clause.cut) : clause.cut;
     if (expr::has_lookup(cut.root()) || has_settings(cut))
       cut = with_values(with_fixed_columns(cut, search), fixed);
-    if (!has_settings(cut) ||
-        !std::ranges::all_of(tests_in(cut), [](const Expression& test) { return is_gate(test); })) {
-      others.push_back(cut);
-    } else if (const auto open = over_range(cut, dt, [&](Nanos one) {
-                 return times_where(
-                     cut, *plan.timeline,
-                     dt.low == dt.high ? common_times(times, times_in_reach(plan)) : times_in_reach(plan),
-                     one);
-               })) {
-      times = common_times(times, *open);
-    } else if (!clause.is_named) {
-      clause.written.refuse(std::format(
-          "live time: this cut on `time` changes too often, or in too tangled a way, to follow. List the "
-          "stretches that it selects in the search's `times`. Or if it is to cost no live time, give {}.",
-          efficiency_with(search.efficiency, {"time"})));
-    } else {
-      others.push_back(cut);
+    if (has_settings(cut) &&
+        std::ranges::all_of(tests_in(cut), [](const Expression& test) { return is_gate(test); })) {
+      const TimeSet among =
+          dt.low == dt.high ? common_times(times, times_in_reach(plan)) : times_in_reach(plan);
+      if (const auto open =
+              over_range(cut, dt, [&](Nanos one) { return times_where(cut, *plan.timeline, among, one); })) {
+        times = common_times(times, *open);
+        continue;
+      }
+      if (!clause.is_named)
+        clause.written.refuse(std::format(
+            "live time: this cut on `time` changes too often, or in too tangled a way, to follow. List the "
+            "stretches that it selects in the search's `times`. Or if it is to cost no live time, give {}.",
+            efficiency_with(search.efficiency, {"time"})));
     }
+    others.push_back(cut);
   }
   if (std::ranges::none_of(others, has_settings)) return times;
   const Expression rest = Expression::all_of(others);

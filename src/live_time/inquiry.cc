@@ -343,9 +343,9 @@ class Inquiry {
     const bool reaches_far = std::max(plan.span().high, -plan.span().low) > std::ranges::min(gaps_->limits());
     const TimeSet& judged = reaches_far ? gaps_->times() : prompts;
     const TimeSet in_scope = common_times(gaps_->times(), LiveCells(plan, {kAllTime}).times());
-    require_members_in_odd_cells(plan, detector_.value(), pairs,
-                                 reaches_far || plan.search().shifts ? gaps_->times() : in_scope, request,
-                                 ask_);
+    require_events_in_odd_cells(plan, detector_.value(), pairs,
+                                reaches_far || plan.search().shifts ? gaps_->times() : in_scope, request,
+                                ask_);
     if (!alarm_ || alarm_->times() != judged)
       alarm_.emplace(detector_.value(), *timeline_, judged, gaps_->limits(), ask_);
     alarm_->require_none(plan, pairs, request);

@@ -120,23 +120,26 @@ std::vector<Watch> events_watched(const SearchSpec& search) {
   std::vector<Watch> all;
   for (const Need& need : events_needed(search))
     all.push_back({need, watched_of(need.member ? cut : need.cut, need.member.value_or(kEvent))});
-  // No one member shows that a test on both can pass.
-  for (const bool is_on_both : {false, true}) {
-    for (const Expression& lookup : scales_in(cut, [&](const Expression& test) {
-           return (test.uses(kPrompt) && test.uses(kDelayed)) == is_on_both;
-         })) {
-      if (lookup.uses(kPrompt) == lookup.uses(kDelayed) ||
-          !std::ranges::all_of(lookup.inputs(),
-                               [](const Input& each) { return each.source == Source::kColumn; }))
-        continue;
-      const Watch member = all[lookup.uses(kDelayed)];
-      const Expression table = lookup.with_subject(member.member.value(), kEvent);
-      for (const Expression& odd :
-           {Expression::of(expr::Op::kIsNan, {table}), Expression::of(expr::Op::kEqual, {table, zero}),
-            Expression::of(expr::Op::kLess, {table, zero})})
-        all.push_back({member,
-                       is_on_both ? Expression::any_of({}) : Expression::all_of({member.watched, odd}), table,
-                       odd});
+  for (const Watch& need : std::vector(all)) {
+    const expr::Subject own = need.member.value_or(kEvent);
+    auto is_own = [&](const Expression& part) {
+      return std::ranges::all_of(part.inputs(), [&](const Input& input) {
+        return input.source == Source::kColumn && input.subject == own;
+      });
+    };
+    // No one event shows that a test on several can pass.
+    for (const bool is_shown : {true, false}) {
+      for (const Expression& lookup : scales_in(need.member ? cut : need.cut, [&](const Expression& test) {
+             return is_own(test) == is_shown;
+           })) {
+        if (!is_own(lookup) || !lookup.uses(own)) continue;
+        const Expression table = lookup.with_subject(own, kEvent);
+        for (const Expression& odd :
+             {Expression::of(expr::Op::kIsNan, {table}), Expression::of(expr::Op::kEqual, {table, zero}),
+              Expression::of(expr::Op::kLess, {table, zero})})
+          all.push_back({need, is_shown ? Expression::all_of({need.watched, odd}) : Expression::any_of({}),
+                         table, odd});
+      }
     }
   }
   return all;

@@ -38,7 +38,7 @@ struct Detector {
 // A need, with the cut by which a census listens to its events.
 struct Watch : Need {
   expr::Expression watched;  // All that it asks of the event's own columns, but for plain gates.
-  // If this is set, the events are members for which `odd_cell` holds: this look-up is NaN, 0 or negative.
+  // If this is set, the events are those for which `odd_cell` holds: this look-up is NaN, 0 or negative.
   std::optional<expr::Expression> table;
   expr::Expression odd_cell;
 };

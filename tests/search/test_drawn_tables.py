@@ -16,7 +16,7 @@ pytestmark = pytest.mark.filterwarnings("ignore:In some rows")
 RUNS = {5: (0, 1000), 3: (1000, 2000), 7: (2200, 3000), 8: (3000, 4000)}
 MODULES, END = [1, 2, 3], 4000
 ENERGIES = {"prompt": 4, "delayed": 2}
-# Each gives `{e}` where the table `{k}` is 1.
+# Each gives `{e}` where the table `{k}` is 1. The first six are simple enough for a proof in every cell.
 CALIBRATIONS = [
     "{e} * {k}",
     "{e} / {k}",
@@ -133,6 +133,9 @@ def test_every_spelling_counts_just_the_pairs_in_its_live_time(snapshots, seed):
             cuts.append((*(str(rng.choice(each)) for each in choices), limit))
             base["efficiency"] += [name] * (rng.random() < 0.5)
         answers = []
+        is_provable = snapshot is snapshots[0] and all(
+            column == "energy" and calibration in CALIBRATIONS[:6] for _, column, _, calibration, _ in cuts
+        )
         for _ in range(3):
             search = spelled(rng, base, cuts)
             print(json.dumps(search, default=str, skipkeys=True))
@@ -140,6 +143,7 @@ def test_every_spelling_counts_just_the_pairs_in_its_live_time(snapshots, seed):
             assert rates["count"].to_pylist() == rates["live"].to_pylist()
             plain = {key: value for key, value in search.items() if key not in ("by", "efficiency")}
             assert snapshot.count(**plain) == sum(rates["count"].to_pylist())
+            assert search["quality"] == base["quality"] or not is_provable
             answers.append(rates["live"].to_pylist())
         assert answers[0] == answers[1] == answers[2]
         shut += sum(answers[0]) < 0.8 * len(MODULES) * END
@@ -184,3 +188,23 @@ def test_a_negative_gain_that_no_proof_shuts_is_refused_until_it_is_declared(sna
     for was_off, live in (True, 3000), (False, 3800):
         rates, _ = settled(snapshots[1].rates, search, lambda *_, was_off=was_off: was_off)
         assert sum(rates["live"].to_pylist()) == live
+
+
+def test_a_gap_before_a_shut_run_needs_no_declaration(snapshots):
+    values = {(run, part): 0 if (run, part) == (7, 2) else 1 for run in RUNS for part in MODULES}
+    search = {"prompt": "kind == 0", "delayed": "1.5 < energy * gain < 2.5", "window": [7, 7]}
+    search |= {"tables": {"gain": {"by": ["run", "module"], "values": values}}, "by": "module"}
+    search |= {"where": "prompt.module == delayed.module", "quality": STEADY | {"parts": {"module": MODULES}}}
+    assert snapshots[0].rates(**search, runs=[7])["live"].to_pylist() == [800, 7, 800]
+
+
+@pytest.mark.filterwarnings("ignore:A pair needs another event")
+@pytest.mark.parametrize("form", ["veto", "tag"])
+def test_a_run_whose_table_hides_the_other_events_is_refused(snapshots, form):
+    search = {"tables": {"gain": {"by": "run", "values": dict.fromkeys(RUNS, 1) | {7: np.nan}}}}
+    look = {"events": "energy * gain > 50", "window": ["prompt - 9 ns", "prompt"]}
+    search |= {"vetoes": [look]} if form == "veto" else {"near": {"mu": look}, "where": "mu_count > 0"}
+    with pytest.raises(InputError, match="`gain` is NaN, 0 or negative"):
+        snapshots[0].rates(**search, quality=STEADY)
+    rates, _ = settled(snapshots[0].rates, search | {"quality": STEADY}, always)
+    assert [row["run"] for row in rates.to_pylist() if row["live"] == 0] == [7]
