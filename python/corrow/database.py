@@ -6,7 +6,7 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
-from corrow import friends, published, removal, request_log, rights, saved, search_file, times
+from corrow import published, removal, request_log, rights, saved, search_file, times
 from corrow.atomic import PathLike
 from corrow.config import Config, new_token
 from corrow.connection import Connection, for_log
@@ -195,9 +195,8 @@ class Database(Connection):
         """
         from corrow.loading import add_columns
 
-        name = friends.pinned_name(self, of, "of")
         events = published.local_events(self, events)
-        return Snapshot.after(self, add_columns(self, events, name, replace, **options))
+        return Snapshot.after(self, add_columns(self, events, of, replace, **options))
 
     def revert(self, run: int, version: int, *, message: str | None = None) -> Snapshot:
         """Makes an earlier version of a run the current one."""

@@ -76,12 +76,14 @@ def same_records(db: Connection, these: pa.ChunkedArray, those: pa.ChunkedArray)
     old, new = as_addresses(these), as_addresses(those)
     one, other = fields_or_zeros(old), fields_or_zeros(new)
     same = np.asarray(one[["length", "checksum"]] == other[["length", "checksum"]])
+    short, long = np.sort([one["length"], other["length"]], axis=0)
+    same |= (long - short == pointers.DIGEST_BYTES) & (long <= pointers.MOST_BYTES) & (short > 0)
     same &= these.is_null().to_numpy() == those.is_null().to_numpy()
     rows = np.flatnonzero(same & (one["place"] != other["place"]) & (one["length"] > 0))
     if len(rows):
         pairs = pa.concat_arrays([old, new]).take(np.stack([rows, rows + len(old)], axis=1).ravel())
         records = (record for batch in stored_batches(db, pairs) for record in batch["raw"].to_pylist())
-        same[rows] = [first == second for first, second in zip(records, records, strict=True)]
+        same[rows] = [pointers.are_same(*pair) for pair in zip(records, records, strict=True)]
     return same
 
 

@@ -10,11 +10,12 @@ from typing import Any
 
 import pyarrow as pa
 
-from corrow import times, workers
+from corrow import friends, times, workers
 from corrow.connection import Connection, for_log
 from corrow.errors import DeniedError, Error, InputError, consent
 from corrow.gateways import Patience
 from corrow.progress import Progress
+from corrow.same_events import require_events_of
 from corrow.sources import (
     ReadOptions,
     Source,
@@ -97,7 +98,7 @@ def _with_notes_told(answer: Json) -> Json:
 def add_columns(
     db: Connection,
     events: Any,
-    of: str,
+    of: Any,
     replace: bool,
     set: Steps = (),
     message: str | None = None,
@@ -107,9 +108,15 @@ def add_columns(
     options = ReadOptions.of(set, **reading)
     if _ROW_LABELS not in options.inputs():
         options = dataclasses.replace(options, skip=[*options.skip, _ROW_LABELS])
-    request: Json = {"op": "add_columns", "dataset": db.dataset, "of": of, "set": options.steps}
+    name = friends.pinned_name(db, of, "of")
+    request: Json = {"op": "add_columns", "dataset": db.dataset, "of": name, "set": options.steps}
     request |= {"replace": consent(replace, "replace"), **for_log(message)}
     events = read_once(events)
+    dataset, _, snapshot_id = name.partition("@")
+    is_stated = not isinstance(of, str) or of.partition("@")[2] not in ("", "latest")
+    may_read = not {"run", "event"} & options.outputs()
+    for source in events:
+        require_events_of(db._for_dataset(dataset), snapshot_id, is_stated, source, may_read)
     while True:
         with suppress(WidenedError):
             if not (sources := open_events(events, options)):
@@ -180,23 +187,23 @@ def _upload_groups(db: Connection, request: Json, sources: list[Source], by_type
             raise InputError(refusals[0])
         answers = []
         for own, group in uploads:
-            with _owning_up(answers):
+            saved = [run["run"] for answer in answers for run in answer["runs"] if run["changed"]]
+            with owning_up(saved, ", from other files, had been saved"):
                 answers.append(_upload(db, own, group))
     lists = [key for key, value in answers[-1].items() if isinstance(value, list)]
     return answers[-1] | {key: [item for answer in answers for item in answer.get(key, ())] for key in lists}
 
 
 @contextmanager
-def _owning_up(earlier: list[Json]) -> Iterator[None]:
-    """An error names what the earlier uploads have saved. It is then no InputError, which says "nothing"."""
-    saved = [str(run["run"]) for answer in earlier for run in answer["runs"] if run["changed"]]
+def owning_up(runs: list[int], done: str) -> Iterator[None]:
+    """An error names the runs that earlier writes changed. It is then no InputError, which says "nothing"."""
     try:
         yield
     except Error as error:
-        if not saved:
+        if not runs:
             raise
         kind = Error if isinstance(error, InputError) else type(error)
-        raise kind(f"{error}\nThese runs, from other files, had been saved: {', '.join(saved)}") from None
+        raise kind(f"{error}\nThese runs{done}: {', '.join(map(str, runs))}") from None
 
 
 def _upload(db: Connection, request: Json, sources: list[Source]) -> Json:

@@ -32,6 +32,7 @@ class _Record(NamedTuple):
     start: int
     length: int
     crc32: int | None
+    digest: bytes | None
 
 
 class _Read(NamedTuple):
@@ -52,16 +53,20 @@ def resolved(roots: Roots, stored: Iterable[pa.Array]) -> Generator[pa.Array, No
     return _Reading(roots, roots.timeout).of(batches)
 
 
-def checksums(roots: Roots, columns: pa.RecordBatch) -> pa.Array:
-    """Of the records that these rows, as `pointers.unpacked` gives them, point to.
+def with_checksums(roots: Roots, columns: pa.RecordBatch) -> pa.RecordBatch:
+    """These rows, as `pointers.unpacked` gives them, with the CRC-32 and digest of what they point to.
 
     An upload would blame its node for a long silence or a RetryableError, and start again on another.
     """
     records = (record for each in _Reading(roots, roots.timeout / 4).of([columns]) for record in each)
     try:
-        return pa.array([zlib.crc32(record.as_buffer() or b"") for record in records], pa.uint32())
+        views = (memoryview(record.as_buffer() or b"") for record in records)
+        crcs, digests = zip(*((zlib.crc32(view), pointers.digest_of(view)) for view in views), strict=True)
     except RetryableError as error:
         raise InputError(str(error)) from None
+    columns = columns.drop_columns(["raw_crc32", pointers.DIGEST.name])
+    columns = columns.append_column("raw_crc32", pa.array(crcs, pa.uint32()))
+    return columns.append_column(pointers.DIGEST, pa.array(digests, pointers.DIGEST.type))
 
 
 class _Reading:
@@ -85,12 +90,12 @@ class _Reading:
     def _started(self, batch: pa.RecordBatch) -> Iterator[_Piece]:
         first, size, ranges, last, rows = 0, 0, 0, None, len(batch)
         by_root: dict[str, list[_Record]] = {}
-        columns = (batch[name].to_pylist() for name in pointers.COLUMNS.names)
-        for row, (name, start, length, crc32) in enumerate(zip(*columns, strict=True)):
+        columns = (batch[name].to_pylist() for name in [*pointers.COLUMNS.names, pointers.DIGEST.name])
+        for row, (name, start, length, *checks) in enumerate(zip(*columns, strict=True)):
             if name is not None:
                 root, _ = pointers.root_and_path(name)
                 self._roots.require(root, name)
-                by_root.setdefault(root, []).append(_Record(row - first, name, start, length, crc32))
+                by_root.setdefault(root, []).append(_Record(row - first, name, start, length, *checks))
                 size, ranges, last = size + length, ranges + (last != (name, start)), (name, start + length)
             if size >= _PIECE_BYTES or ranges >= _PIECE_RANGES or row + 1 == rows:
                 yield _Piece(batch["raw"][first : row + 1], [*map(self._ask, by_root.values())])
@@ -157,7 +162,7 @@ class _Reading:
     def _read(self, records: list[_Record]) -> pa.Array:
         """Those that lie end to end are one range."""
         ranges: list[Range] = []
-        for _, name, start, length, _ in records:
+        for _, name, start, length, _, _ in records:
             root, path = pointers.root_and_path(name)
             if ranges and ranges[-1][::2] == (path, start):
                 ranges[-1] = (path, ranges[-1][1], start + length)
@@ -174,9 +179,11 @@ class _Reading:
 
 def _check(records: list[_Record], data: memoryview, offsets: list[int]) -> None:
     for record, (start, end) in zip(records, pairwise(offsets), strict=True):
-        if zlib.crc32(data[start:end]) != record.crc32:
+        own = data[start:end]
+        if pointers.digest_of(own) != record.digest if record.digest else zlib.crc32(own) != record.crc32:
+            kind = "digest" if record.digest else "raw_crc32"
             raise InputError(
-                f"its {record.length:,} bytes at {record.start:,} do not match their raw_crc32. "
+                f"its {record.length:,} bytes at {record.start:,} do not match their {kind}. "
                 "It has changed, or is another file"
             )
 

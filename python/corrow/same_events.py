@@ -1,5 +1,6 @@
-"""Whether a table's numbers mean the same events in a snapshot. For `events=`, `why` and `fetch`."""
+"""Whether a table's numbers mean the same events in a snapshot. For every look-up by number."""
 
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -95,6 +96,55 @@ def require_same_events(
     return stored
 
 
+def require_events_of(db: Connection, snapshot_id: str, is_stated: bool, source: Any, may_read: bool) -> None:
+    """For a table or file whose values are to be added to the snapshot's events.
+
+    If the caller has stated that the numbers are this snapshot's, only what the table shows counts against
+    that. Without `may_read`, the table's own columns are not its numbers, so it may be of any run.
+    """
+    origin = saved.origin_of(source)
+    own_id = origin.snapshot if origin and origin.dataset == db.dataset else None
+    events = None
+    with suppress(InputError):  # The upload has its own words for that.
+        events = pa.concat_tables(event_numbers.read(source)) if may_read or origin else None
+    if events is not None:
+        runs = np.unique(events["run"].to_numpy()).tolist()
+    elif own_id or not is_stated:
+        runs = [run["run"] for run in db.read("runs", snapshot=snapshot_id, brief=True)["runs"]]
+    else:
+        return
+    advice = f"If the numbers are those of the latest, give of='{db.dataset}@{snapshot_id}' (--of)"
+    renumbered = _numberings(db, snapshot_id, own_id, runs)["renumbered"] if own_id or not is_stated else []
+    for run in renumbered:
+        if run["differs"]:
+            raise InputError(
+                f"the table's numbers are those of snapshot {own_id}, and run {run['run']} may have been "
+                f"renumbered between that and {snapshot_id}. Add to '{db.dataset}@{own_id}'.{run['advice']}"
+            )
+        if events is None and not is_stated:
+            raise InputError(
+                f"run {run['run']} may have been renumbered, so name the snapshot that the table's numbers "
+                f"came from. {advice}"
+            )
+    if events is None:
+        return
+    if renumbered and not is_stated:
+        doubted = events.filter(_in(events["run"], [run["run"] for run in renumbered]))
+        require_same_events(db, snapshot_id, doubted, source, advice)
+    # The table's times may be in any unit, or from before a correction. But they must not be other events'.
+    lookup, timed = Lookup(lambda: db, snapshot_id), events.filter(events["time"].is_valid())
+    left = _without_own_times(timed, lookup.stored(timed)) if len(timed) else timed
+    if own_id and len(left):
+        left = _not_of(db, own_id, left, [run["run"] for run in renumbered])
+    for other in lookup.at(left["time"].to_numpy())[:1].to_pylist() if len(left) else ():
+        row = left.filter(pc.equal(left["time"], other["time"])).to_pylist()[0]
+        raise InputError(
+            f"the table's numbers may be those of other events in snapshot {snapshot_id}: its run "
+            f"{row['run']}, event {row['event']} has the time of event {other['event']} there. Name the "
+            "snapshot that the table came from. If its numbers are right, take its times out of it"
+        )
+
+
 def located_anew(db: Connection, snapshot_id: str, events: pa.Table) -> pa.Table:
     """For rows of several snapshots, which must all be in this one. The very same `address` settles a row."""
     lookup = Lookup(lambda: db, snapshot_id)
@@ -107,15 +157,7 @@ def located_anew(db: Connection, snapshot_id: str, events: pa.Table) -> pa.Table
 
 
 def _numberings(db: Connection, snapshot_id: str, other_id: str | None, runs: list[int]) -> Json:
-    try:
-        return db.read("renumbered", snapshot=snapshot_id, of=other_id, runs=runs)
-    except InputError as error:
-        if "no operation 'renumbered'" not in str(error):
-            raise
-        raise InputError(
-            "a node of an earlier release can't check that these numbers mean the same events: upgrade the "
-            "cluster, or use a client of its release"
-        ) from error
+    return db.read("renumbered", snapshot=snapshot_id, of=other_id, runs=runs)
 
 
 def _is_intact(origin: Origin, source: Any) -> bool:

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "catalog/restore.h"
-#include "friends/following.h"
+#include "friends/parts.h"
 #include "load/copy.h"
 #include "load/late_checks.h"
 #include "snapshots/expiry.h"
@@ -15,18 +15,26 @@
 namespace corrow::dataset {
 namespace {
 
-// The first version of that numbering.
+// Each version joins the first class with all of whose versions it agrees. Returns the first of its class.
 uint64_t numbering_of(Context& context, const Caller& caller, const std::string& dataset, VersionId id) {
-  Numberings all(context.catalog.view(), context.histories.whole(context.catalog.view(), dataset, id.run));
-  if (!std::ranges::all_of(all.versions(), [](const auto& each) { return each.stated.has_value(); }))
-    all = checked_numberings(context, dataset, id.run, caller.working);
-  const auto found =
-      std::ranges::find(all.versions(), id.write, [](const auto& each) { return each.id.write; });
-  return found == all.versions().end() ? id.write : found->numbering;
+  Numberings all(context.histories, context.catalog.view(), dataset, id.run);
+  if (!all.are_settled()) all = checked_numberings(context, dataset, id.run, caller.working);
+  std::vector<std::vector<uint64_t>> classes;
+  for (const Numberings::Version& version : all.versions()) {
+    const auto agrees = [alike = all.alike(version.id.write)](uint64_t write) {
+      return alike.contains(write);
+    };
+    const auto own =
+        std::ranges::find_if(classes, [&](auto& each) { return std::ranges::all_of(each, agrees); });
+    std::vector<uint64_t>& writes = own != classes.end() ? *own : classes.emplace_back();
+    writes.push_back(version.id.write);
+    if (version.id == id) return writes.front();
+  }
+  return id.write;
 }
 
 void describe_version(Context& context, const Caller& caller, const std::string& dataset, VersionId id,
-                      std::map<std::string, Following>& followings, Json& entry) {
+                      Json& entry) {
   const auto version = context.catalog.view().read<pb::Version>(key::version(id));
   if (!version) return;
   if (!version->has_addition()) {
@@ -38,10 +46,10 @@ void describe_version(Context& context, const Caller& caller, const std::string&
   const std::string& of = version->addition().of_dataset();
   entry["of"] = of;
   if (entry["kept"] == false) return;
-  Following& following = followings.try_emplace(of, of).first->second;
   const std::vector<Part> parts = parts_of(context.catalog.view(), id);
   const std::span shown = before_pending(parts);
-  id.write = shown.empty() ? 0 : following.added_to(context.catalog.view(), shown.back(), id.run);
+  id.write =
+      shown.empty() ? 0 : added_to(context.histories, context.catalog.view(), of, shown.back(), id.run);
   entry["numbering"] = version_text(numbering_of(context, caller, of, id));
 }
 
@@ -105,6 +113,14 @@ void check_arrangement(Transaction& transaction, RunTable table, Arrangement cha
 void state_numbering(Context& context, const std::string& dataset, const Json& request) {
   const VersionId id{version_in(request, "id"), number_of(request, "run")};
   const pb::Numbering numbering = copied_numbering(request);
+  pb::Finding finding;
+  finding.set_run(id.run);
+  if (has(request, "renumbered")) finding.set_renumbered_elsewhere(numbering.times_mislead());
+  if (has(request, "numbering")) {
+    finding.set_write(id.write);
+    *finding.mutable_numbering() = numbering;
+  }
+  const AgreedTime time(context.options);
   context.catalog.transact([&](Transaction& transaction) {
     const auto history = context.histories.whole(transaction.unguarded(), dataset, id.run);
     const auto place = [&](uint64_t write) {
@@ -115,7 +131,7 @@ void state_numbering(Context& context, const std::string& dataset, const Json& r
       fail(Fault::kInput, "'renumbered' is said of the first version of run {}", id.run);
     if (has(request, "numbering") && place(numbering.same_as()) >= place(id.write))
       fail(Fault::kInput, "'numbering' must be an earlier version of run {} than 'id'", id.run);
-    transaction.put(key::numbering(id), numbering);
+    put_findings(transaction, dataset, *context.tables.latest(transaction, dataset), time, {&finding, 1});
   });
 }
 
@@ -139,7 +155,6 @@ Json list_changes(Context& context, const Caller& caller, const Json& request) {
   }
   caller.make_room(entries * kBytesForEntry);
 
-  std::map<std::string, Following> followings;
   Json changes = Json::array();
   for (const auto& [revision, change] : steps) {
     if (change->removal().all())
@@ -151,7 +166,7 @@ Json list_changes(Context& context, const Caller& caller, const Json& request) {
         entry["message"] = change->author().message();
         entry["span"] = run.has_span() ? Json::array({run.span().start(), run.span().end()}) : Json();
         entry["kept"] = kept.contains(id);
-        describe_version(context, caller, dataset, id, followings, entry);
+        describe_version(context, caller, dataset, id, entry);
       }
       changes.push_back(std::move(entry));
     }

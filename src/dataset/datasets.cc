@@ -69,7 +69,9 @@ struct Datasets::State {
   std::jthread collection =
       run_periodically("freeing", context.options.upkeep_period, [this](const std::stop_token& stop) {
         ++freeings;
-        if (salvage.is_first_node()) collector.upkeep(stop);
+        if (!salvage.is_first_node()) return;
+        collector.upkeep(stop);
+        log_old_findings(context);
       });
 };
 
@@ -140,7 +142,9 @@ void Datasets::add_operations(Api& api) {
     });
   };
   signed_change("revert", &dataset::revert);
-  write(api.actions, "vouch", std::bind_front(&dataset::vouch, std::ref(context)));
+  write(api.actions, "vouch", [noted, &context](const Caller& caller, const Json& request) {
+    return noted(request, [&] { return vouch(context, caller, request); });
+  });
   signed_change("open_run", &dataset::open_run);
   signed_change("close_run", &dataset::close_run);
   signed_change("tag",

@@ -6,7 +6,6 @@
 #include "base/parallel.h"
 #include "expr/derive.h"
 #include "friends/column_types.h"
-#include "friends/following.h"
 #include "friends/friend.h"
 #include "friends/merge_check.h"
 #include "load/late_checks.h"
@@ -326,13 +325,14 @@ class Addition {
   bool still_hold(const Run& run, std::span<const Part> parts) {
     std::set<uint64_t> writes;
     for (const Part& part : parts)
-      writes.insert(following_.added_to(context_.catalog.view(), part, run.number));
+      writes.insert(
+          added_to(context_.histories, context_.catalog.view(), of_name_.dataset, part, run.number));
     writes.erase(run.part.of_write);
     const auto agree = [&](const Numberings& numberings) {
-      return std::ranges::all_of(writes,
-                                 [&](uint64_t write) { return numberings.agree(write, run.part.of_write); });
+      return std::ranges::includes(numberings.alike(run.part.of_write), writes);
     };
-    if (writes.empty() || agree(following_.numberings(context_.catalog.view(), run.number))) return true;
+    if (writes.empty() || agree({context_.histories, context_.catalog.view(), of_name_.dataset, run.number}))
+      return true;
     return agree(checked_numberings(context_, of_name_.dataset, run.number, [this] { step(); }));
   }
 
@@ -535,7 +535,6 @@ class Addition {
   std::set<std::string> taken_names_{"time"};
   OwnCache reads_{context_};
   std::map<VersionId, AddedTypes> found_types_;  // Of versions that record none.
-  Following following_{of_name_.dataset};
   std::vector<Run> runs_;
 };
 

@@ -5,7 +5,6 @@
 
 #include "base/column_finder.h"
 #include "expr/suggest.h"
-#include "friends/following.h"
 #include "friends/joined_rows.h"
 #include "index/joined.h"
 #include "load/late_checks.h"
@@ -21,7 +20,9 @@ struct AddedTo {
 
   // Throws kInput unless the values hold for that version.
   void require(const Numberings& numberings, VersionId version) const {
-    const auto agrees = [&](uint64_t write) { return numberings.agree(write, version.write); };
+    const auto agrees = [alike = numberings.alike(version.write)](uint64_t write) {
+      return alike.contains(write);
+    };
     if (std::ranges::any_of(pending, agrees)) {
       fail(Fault::kInput,
            "friends: run {1} may have been renumbered, and only some of the values that '{0}' had there have "
@@ -66,7 +67,6 @@ class JoinedColumns : public Joined {
     std::set<std::string> names(std::from_range, owners_ | std::views::keys);
     std::shared_ptr<const Schema> schema;
     std::optional<std::string> shared_name;
-    std::optional<Following> following;
     for (Timeline::Run run : stored.runs) {
       if (run.like_before == 0) {
         schema = std::make_shared<const Schema>(widened(*run.schema));
@@ -78,7 +78,7 @@ class JoinedColumns : public Joined {
             "friends: '{}' has a column '{}', and so has run {}. Leave out the friend, or the run.",
             owners_.at(*shared_name)->name.dataset, *shared_name, run.number);
       }
-      check_numbers(view, following, *base.table, run.number);
+      check_numbers(view, *base.table, run.number);
       run.schema = schema;
       timeline.add(std::move(run));
     }
@@ -166,23 +166,23 @@ class JoinedColumns : public Joined {
     return schema;
   }
 
-  void check_numbers(const CatalogView& view, std::optional<Following>& following, const RunTable& table,
-                     uint32_t run) {
+  void check_numbers(const CatalogView& view, const RunTable& table, uint32_t run) {
     const RunTable::Entry& entry = table.is_live(run) ? *table.live : *table.find(run);
     for (const auto& each : friends_) {
       const auto own = each->runs.find(run);
       if (own == each->runs.end()) continue;
-      if (!following) following.emplace(each->of_dataset);
       const std::span parts = own->second.parts;
       const size_t shown = before_pending(parts).size();
       AddedTo added{each.get()};
       for (size_t index = 0; index < parts.size(); ++index)
-        (index < shown ? added.shown : added.pending).insert(following->added_to(view, parts[index], run));
+        (index < shown ? added.shown : added.pending)
+            .insert(added_to(context_.histories, view, each->of_dataset, parts[index], run));
       if (shown == 0) added.shown.insert(0);
       added.shown.erase(entry.id.write);
       if (!added.shown.empty()) {
-        const Numberings known = following->numberings(view, run);
-        std::erase_if(added.shown, [&](uint64_t write) { return known.agree(write, entry.id.write); });
+        for (const uint64_t write :
+             Numberings(context_.histories, view, each->of_dataset, run).alike(entry.id.write))
+          added.shown.erase(write);
       }
       if (added.shown.empty() && added.pending.empty()) continue;
       trials_[run].write = entry.id.write;

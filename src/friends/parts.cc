@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "catalog/restore.h"
 #include "index/footer.h"
 #include "snapshots/snapshot_id.h"
 #include "snapshots/write_limits.h"
@@ -38,6 +39,16 @@ std::vector<Part> parts_of(const CatalogView& view, VersionId id) {
   for (const uint64_t write : writes)
     parts.emplace_back(write, *version_of(view, {write, id.run}), segments_of(view, {write, id.run}));
   return parts;
+}
+
+uint64_t added_to(RunHistories& histories, const CatalogView& view, const std::string& of, const Part& part,
+                  uint32_t run) {
+  if (last_restore(view) && may_be_of_lost_batches(view, *version_of(view, {part.write, run}), run)) return 0;
+  if (part.of_write != 0) return part.of_write;
+  // Release 0.7.0 kept only the snapshot's revision, which a restore may have given to another change.
+  const VersionId id{histories.write_at(view, of, run, part.of_revision), run};
+  const auto version = view.read<pb::Version>(key::version(id));
+  return version && numbered_by(id, *version) == part.numbered_by ? id.write : 0;
 }
 
 std::span<const Part> before_pending(std::span<const Part> parts) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "index/segment_writer.h"
-#include "snapshots/records.h"
+#include "snapshots/run_histories.h"
 
 // How a friend is stored. See docs/formats/datasets.md, "Friends".
 namespace corrow::dataset {
@@ -33,6 +33,11 @@ struct Part {
 
 // All that make up a version of a friend's run, the oldest first.
 std::vector<Part> parts_of(const CatalogView& view, VersionId id);
+
+// The write of the version of the run that the part was added to, in the dataset `of`. 0 if a restore may
+// have lost those events.
+uint64_t added_to(RunHistories& histories, const CatalogView& view, const std::string& of, const Part& part,
+                  uint32_t run);
 
 // Those of the newest version among them that is not pending.
 std::span<const Part> before_pending(std::span<const Part> parts);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "snapshots/request.h"
+#include "writing/record_digest.h"
 
 namespace corrow {
 namespace {
@@ -11,7 +12,7 @@ constexpr const char* kPointers = "pointers";
 
 bool has_pointer(const std::optional<Batch>& batch) {
   return batch && batch->raw && std::ranges::any_of(batch->raw->records, [](const auto& record) {
-           return record && record->starts_with(kPointerMark);
+           return record && record->starts_with(dataset::kPointerMark);
          });
 }
 

@@ -10,9 +10,12 @@
 #include "snapshots/events.h"
 #include "snapshots/run_table.h"
 #include "writing/digest.h"
+#include "writing/record_digest.h"
 
 namespace corrow::dataset {
 namespace {
+
+constexpr std::array<std::string_view, 4> kNeverMeasured{"time", "run", "event", kAddress};
 
 [[noreturn]] void fail_lost(const Table& events, size_t row) {
   fail(Fault::kConflict,
@@ -25,10 +28,9 @@ uint64_t nulls_in(const Table& events) {
   return std::ranges::count(events.columns.back().values<Address>(), uint64_t{0}, &Address::volume);
 }
 
-uint64_t prints_of(const Table& events) {
+uint64_t sum_of(std::span<const uint64_t> prints) {
   uint64_t sum = 0;
-  for (uint32_t row = 0; row < events.rows; ++row)
-    if (const uint64_t print = print_of(events, row)) sum += mix(print);
+  for (const uint64_t print : prints) sum += print == 0 ? 0 : mix(print | kDigestBits);
   return sum;
 }
 
@@ -41,8 +43,9 @@ uint64_t rows_in(const Ancestor& version) {
 
 pb::Numbering Inherited::numbering() const {
   pb::Numbering numbering;
-  if (is_whole && !mismatch && !tie && !(gains && loses)) numbering.set_same_as(write);
+  if (is_whole && !mismatch && !tie && !traded && !(gains && loses)) numbering.set_same_as(write);
   numbering.set_gains(gains);
+  numbering.set_is_final(true);
   numbering.set_times_mislead(times_mislead || !is_whole);
   return numbering;
 }
@@ -53,9 +56,11 @@ struct Inheritance::Found {
     Nanos stored = kNoWatermark;  // Its time, once it has been found.
     std::string_view other_key;   // A column that it had another value in.
     uint32_t version = 0;         // In which it was found.
-    bool has_same_record = false;
-    bool lacks_record = false;  // Which the current version has under its number.
-    bool is_doubted = false;    // A later version may have had it, without a record.
+    uint64_t print = 0;           // Of its saved record, if it has brought that one.
+    bool has_other_record = false;
+    bool revives_record = false;  // It takes one from a version before the current one.
+    bool lacks_record = false;    // Which the current version has under its number.
+    bool is_doubted = false;      // A later version may have had it, without a record.
 
     bool is_found() const { return stored != kNoWatermark; }
   };
@@ -75,11 +80,16 @@ struct Inheritance::Found {
         all.moves.insert(__builtin_sub_overflow(now, row.stored, &move) ? INT64_MAX : move);
       if (row.stored == time && row.other_key.empty()) continue;
       all.times_mislead |= row.stored == now;
-      if (!all.mismatch) all.mismatch = {number, row.stored, time, std::string(row.other_key)};
+      all.has_other_record |= row.has_other_record;
+      const auto mismatch = [&] { return Mismatch{number, row.stored, time, std::string(row.other_key)}; };
+      if (!all.mismatch) all.mismatch = mismatch();
+      if (!all.dropped_mismatch && row.revives_record) all.dropped_mismatch = mismatch();
     }
   }
 
   std::vector<Row> rows;
+  std::vector<Nanos> stated;         // Their saved times, by the upload.
+  std::span<const uint64_t> prints;  // Of their own records, if the upload has any.
 };
 
 Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> versions, Rule rule)
@@ -87,19 +97,28 @@ Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> version
 
 void Inheritance::fill_addresses(Table& events, const Table& saved) {
   using enum Inherited::From;
-  rows_ += events.rows;
+  Found found{std::vector<Found::Row>(events.rows)};
   if (rule_.records == Records::kOwn) {
+    found.prints = saved.find(kPrints)->values<uint64_t>();
     nulls_ += nulls_in(events);
-    prints_ += prints_of(events);
+    prints_ += sum_of(found.prints);
   }
   addresses_of(events);  // Adding that column may move the others' values.
+  if (std::exchange(rows_, rows_ + events.rows) == 0 && rule_.is_measured && !rule_.key.empty()) {
+    for (const Field& field : events.schema()) {
+      if (!std::ranges::contains(kNeverMeasured, field.name) &&
+          !std::ranges::contains(rule_.key, field.name) && rule_.is_measured(field.name))
+        rivals_.trades[field.name];
+    }
+  }
   const std::span<const Nanos> times = times_of(events);
-  std::vector stated(std::from_range, saved.columns.empty() ? times : saved.columns[0].values<Nanos>());
-  if (!saved.columns.empty()) stated_.from = saved.find(kSavedTime) != nullptr ? kColumn : kBeforeSet;
+  const Column* saved_times = saved_times_in(saved);
+  std::vector<Nanos>& stated = found.stated;
+  stated.assign_range(saved_times != nullptr ? saved_times->values<Nanos>() : times);
+  if (saved_times != nullptr) stated_.from = saved_times->field.name == kSavedTime ? kColumn : kBeforeSet;
   if (stated_.from == kBeforeSet && !after_set_) after_set_.emplace(stated_).from = kAfterSet;
 
   EventNumbers numbers(events);
-  Found found{std::vector<Found::Row>(events.rows)};
   for (size_t index = 0; index < versions_.size() && !is_out_of_reach_ &&
                          !std::ranges::all_of(found.rows, &Found::Row::is_found);
        ++index) {
@@ -107,7 +126,7 @@ void Inheritance::fill_addresses(Table& events, const Table& saved) {
       look_in(index, events, numbers, found);
       for (auto&& [time, row] : std::views::zip(stated, found.rows))
         if (rule_.knows_times && row.is_found()) time = row.stored;
-      look_for_rivals(index, events, stated, found);
+      look_for_rivals(index, events, found);
     } catch (const Error& error) {
       if (error.fault() != Fault::kRetry || !rule_.may_give_up) throw;
       is_out_of_reach_ = true;
@@ -124,24 +143,30 @@ void Inheritance::fill_addresses(Table& events, const Table& saved) {
 void Inheritance::look_in(size_t index, Table& events, EventNumbers& numbers, Found& found) {
   const Ancestor& version = versions_[index];
   const std::span<Address> addresses = addresses_of(events);
-  numbers.take_each(reader_, version.segments, events.rows, [&](const Table& old, const SameEvents& same) {
+  // What stands in for a lost index may have dropped events, whose numbers the run has used again.
+  const bool needs_match = version.role == Ancestor::Role::kOfOtherNumbering ||
+                           (version.proof && stated_.from == Inherited::From::kColumn);
+  numbers.take_each(reader_, version.segments, events.rows, [&](const Table& old, SameEvents same) {
+    if (needs_match) same = with_same_time_and_key(events, found, old, same);
     for (const auto [row, at] : std::views::zip(same.rows, same.stored_rows)) {
-      if (rule_.records == Records::kInherited) addresses[row] = old.columns.back().values<Address>()[at];
+      const Address& saved = old.columns.back().values<Address>()[at];
+      if (rule_.records == Records::kInherited) addresses[row] = saved;
       Found::Row& own = found.rows[row];
       own.stored = times_of(old)[at];
       own.version = index;
-      const uint64_t before = print_of(old, at), now = print_of(events, row);
-      if (before == 0) continue;
-      if (own.is_doubted) fail_lost(events, row);
-      if (rule_.records != Records::kOwn) continue;
-      own.has_same_record = now == before;
-      own.lacks_record = now == 0;
-      if (now != 0 && now != before) own.other_key = "raw";
+      own.revives_record = saved.volume != 0 && version.role != Ancestor::Role::kCurrent;
+      if (saved.volume != 0 && own.is_doubted) fail_lost(events, row);
     }
-    find_other_keys(rule_.key, events, old, same,
-                    [&](uint32_t row, std::string_view column) { found.rows[row].other_key = column; });
-    if (index == 0) shared_ += same.rows.size();
+    if (rule_.records == Records::kOwn) compare_records(events, old, same, found);
+    for (const std::string& column : rule_.key) {
+      for (const auto [row, differs] : std::views::zip(same.rows, differences(column, events, old, same)))
+        if (differs) found.rows[row].other_key = column;
+    }
     if (version.proof) proofs_.insert(*version.proof);
+    if (index > 0) return;
+    shared_ += same.rows.size();
+    for (const std::string& column : rivals_.trades | std::views::keys)
+      changed_[column] += std::ranges::count(differences(column, events, old, same), true);
   });
   if (rule_.records != Records::kInherited || version.lost.empty()) return;
   for (size_t row = 0; row < events.rows; ++row) {
@@ -152,27 +177,66 @@ void Inheritance::look_in(size_t index, Table& events, EventNumbers& numbers, Fo
   }
 }
 
+SameEvents Inheritance::with_same_time_and_key(const Table& events, const Found& found, const Table& old,
+                                               const SameEvents& same) const {
+  std::vector<bool> differs(same.rows.size());
+  for (const std::string& column : rule_.key)
+    std::ranges::transform(differs, differences(column, events, old, same), differs.begin(),
+                           std::logical_or());
+  SameEvents left;
+  for (const auto [row, at, has_other_key] : std::views::zip(same.rows, same.stored_rows, differs)) {
+    const Nanos time = times_of(old)[at];
+    if (has_other_key || (time != found.stated[row] && !(after_set_ && time == times_of(events)[row])))
+      continue;
+    left.rows.push_back(row);
+    left.stored_rows.push_back(at);
+  }
+  return left;
+}
+
+void Inheritance::compare_records(const Table& events, const Table& old, const SameEvents& same,
+                                  Found& found) const {
+  const std::vector<uint64_t> saved = saved_prints(reader_, addresses_in(old, same.stored_rows), rule_.step);
+  for (const auto [row, before] : std::views::zip(same.rows, saved)) {
+    if (before == 0) continue;
+    Found::Row& own = found.rows[row];
+    if (found.prints[row] == 0) {
+      own.lacks_record = true;
+    } else if (is_same_record(found.prints[row], before) ||
+               print_if_lost(events.columns.back().values<Address>()[row]) == before) {
+      own.print = before;
+    } else {
+      own.has_other_record = true;
+      own.other_key = "raw";
+    }
+  }
+}
+
 // The stated times claim even if only those after the steps fit: a step may have shifted events that have
 // slipped onto saved times.
-void Inheritance::look_for_rivals(size_t index, const Table& events, std::span<const Nanos> stated,
-                                  const Found& found) {
+void Inheritance::look_for_rivals(size_t index, const Table& events, const Found& found) {
   using enum Claim::Record;
+  const std::span<const Nanos> stated = found.stated;
   const std::span<const Nanos> times = times_of(events);
   const bool fits_after_set =
       after_set_ && !after_set_->mismatch && std::ranges::equal(found.rows, times, [](auto& row, Nanos time) {
         return !row.is_found() || row.stored == time;
       });
-  std::vector<Claim> claims;
+  std::vector<Claim> all, reviving;
   for (uint32_t row = 0; row < events.rows; ++row) {
     const Found::Row& own = found.rows[row];
     if (own.is_found() && own.version < index) continue;
-    const bool is_new = rule_.records == Records::kOwn && !own.is_found() && print_of(events, row) != 0;
-    const Claim::Record record = own.has_same_record ? kAsSaved : is_new ? kOfNewEvent : kSaysNothing;
-    claims.push_back({stated[row], row, record, own.stored == stated[row]});
+    const bool is_new = !own.is_found() && !found.prints.empty() && found.prints[row] != 0;
+    const Claim::Record record = own.print != 0 ? kAsSaved : is_new ? kOfNewEvent : kSaysNothing;
+    const uint64_t print = is_new ? found.prints[row] : own.print;
+    std::vector<Claim>& claims = own.revives_record ? reviving : all;
+    claims.push_back({stated[row], row, record, own.stored == stated[row], print});
     if (fits_after_set && times[row] != stated[row])
-      claims.push_back({times[row], row, record, own.is_found()});
+      claims.push_back({times[row], row, record, own.is_found(), print});
   }
-  find_rivals(reader_, versions_[index].segments, rule_.key, events, std::move(claims), rivals_);
+  const Sequence& segments = versions_[index].segments;
+  find_rivals(reader_, segments, rule_.key, events, std::move(all), rivals_, rule_.step);
+  find_rivals(reader_, segments, rule_.key, events, std::move(reviving), dropped_rivals_, rule_.step);
 }
 
 // Where events may have changed their numbers, the records must at least all be there.
@@ -185,7 +249,8 @@ std::optional<uint64_t> Inheritance::dropped_records(const Inherited& found) con
     for (uint32_t first = 0; first < segment.rows; first += step) {
       const Table old = read_rows_in_bulk(reader_, segment, first, std::min(step, segment.rows - first));
       records += old.rows - nulls_in(old);
-      prints += prints_of(old);
+      prints +=
+          sum_of(saved_prints(reader_, {std::from_range, old.columns.back().values<Address>()}, rule_.step));
     }
   }
   if (prints == prints_) return 0;
@@ -198,7 +263,9 @@ Inherited Inheritance::result() const {
     fail(Fault::kConflict,
          "a part of the index of run {} was lost and written off, and these events would not get just the "
          "raw records that it had; give all the events that it had and no number that it had dropped, or "
-         "include 'raw'",
+         "include 'raw'. If it has used such a number again, give the times of the events that have records, "
+         "as "
+         "they were loaded with those, in a column 'saved_time'",
          run_);
   }
   // If neither fits, the one that misses by less is the one to report.
@@ -212,8 +279,12 @@ Inherited Inheritance::result() const {
   result.is_whole = versions_[0].is_whole && !is_out_of_reach_;
   result.gains = shared_ < rows_;
   result.loses = shared_ < rows_in(versions_[0]);
-  result.tie = rivals_.first;
-  result.times_mislead |= rivals_.shares_a_time;
+  result.dropped_tie = dropped_rivals_.first;
+  result.tie = rivals_.first ? rivals_.first : result.dropped_tie;
+  result.times_mislead |= rivals_.shares_a_time || dropped_rivals_.shares_a_time;
+  for (const auto& [column, changed] : changed_)
+    if (const Trades& trades = rivals_.trades.at(column); 2 * trades.events > changed)
+      result.traded = {column, trades};
   if (rule_.records == Records::kOwn) result.dropped_records = dropped_records(result);
   return result;
 }

@@ -33,7 +33,13 @@ struct Inherited {
   From from = From::kTime;
   std::optional<Mismatch> mismatch;
   std::optional<Tie> tie;
-  bool times_mislead = false;  // As in a pb::Numbering.
+  // The same for events that would get the record of one that the run has dropped.
+  std::optional<Mismatch> dropped_mismatch;
+  std::optional<Tie> dropped_tie;
+  // Most of the values of this column that have changed are those of another event of the same time.
+  std::optional<std::pair<std::string, Trades>> traded;
+  bool has_other_record = false;  // Some event has brought another record than its number had.
+  bool times_mislead = false;     // As in a pb::Numbering.
   // At least so many events have one now, and a null in the upload's `raw`. Nullopt if that is out of reach.
   std::optional<uint64_t> dropped_records = 0;
 
@@ -42,7 +48,7 @@ struct Inherited {
 
 // Gives each event of a run the raw record that the first of `versions` with its number has, and finds out
 // whether that is the same event: it must have been saved at the time that the upload says, with its key, and
-// no other saved event may have both.
+// no other saved event may have both. A version of another numbering gives no record but to such an event.
 //
 // Without a column `saved_time`, that time is `time` either before or after the upload's steps, but the same
 // of the two for the whole run. It is the second where the steps are those of the first load.
@@ -58,13 +64,17 @@ class Inheritance {
     Records records = Records::kNone;
     bool may_give_up = false;  // On a version that can't be read, so that it can be replaced.
     bool knows_times = false;  // An earlier release has found that all the saved times match.
+    // Whether a column may be a measured one, which tests the key. If this is null, none is.
+    std::function<bool(const std::string&)> is_measured;
+    std::function<void()> step = [] {};  // Is called as records are read.
   };
 
   // `versions` outlive this. There is at least one.
   Inheritance(ObjectReader& reader, std::span<const Ancestor> versions, Rule rule);
 
-  // `events` has rows, in event order, and `saved` is theirs from derive_with_saved_times(). Calls may come
-  // in any order. Throws kConflict if what would decide for an event was written off.
+  // `events` has rows, in event order, and `saved` has their saved times and prints, as far as the upload
+  // has those. Calls may come in any order. Throws kConflict if what would decide for an event was written
+  // off.
   void fill_addresses(Table& events, const Table& saved);
   // It may read, and may throw kConflict likewise.
   Inherited result() const;
@@ -72,7 +82,10 @@ class Inheritance {
  private:
   struct Found;
   void look_in(size_t index, Table& events, EventNumbers& numbers, Found& found);
-  void look_for_rivals(size_t index, const Table& events, std::span<const Nanos> stated, const Found& found);
+  SameEvents with_same_time_and_key(const Table& events, const Found& found, const Table& old,
+                                    const SameEvents& same) const;
+  void compare_records(const Table& events, const Table& old, const SameEvents& same, Found& found) const;
+  void look_for_rivals(size_t index, const Table& events, const Found& found);
   std::optional<uint64_t> dropped_records(const Inherited& found) const;
 
   ObjectReader& reader_;
@@ -85,6 +98,8 @@ class Inheritance {
   uint64_t prints_ = 0;  // A sum over the others' records.
   Nanos last_claim_ = kNoWatermark;
   Rivals rivals_;
+  Rivals dropped_rivals_;
+  std::map<std::string, uint64_t> changed_;  // For each column in `rivals_.trades`, in how many events.
   // By `saved` if it has a column, and else by `time`; and by `time` where that may stand in.
   Inherited stated_;
   std::optional<Inherited> after_set_;

@@ -24,11 +24,11 @@ constexpr size_t kSegmentTasks = 16;
 // What the runs that the upload seems to have moved on from may hold in memory together.
 constexpr size_t kIdleBufferBytes = 96 << 20;
 
-std::map<uint32_t, uint64_t> records_digests(const Table& events, RawRecords records) {
+std::map<uint32_t, uint64_t> records_digests(const Table& events, std::span<const uint64_t> prints) {
   std::map<uint32_t, uint64_t> by_run;
   for (size_t first = 0; const auto rows : runs_of(events) | std::views::chunk_by(std::equal_to())) {
     by_run[rows.front()] +=
-        records_digest(numbers_of(events).subspan(first, rows.size()), records.subspan(first));
+        records_digest(numbers_of(events).subspan(first, rows.size()), prints.subspan(first));
     first += rows.size();
   }
   return by_run;
@@ -136,7 +136,9 @@ Intake::Prepared Intake::prepare(Table table, const std::optional<RawColumn>& ra
   Table& events = batch.events;
   std::map<uint32_t, uint64_t> digests;
   if (raw) {
-    digests = records_digests(events, raw->records);
+    const std::vector prints(std::from_range, raw->records | std::views::transform(print_of));
+    digests = records_digests(events, prints);
+    if (replaced_.history) saved.columns.push_back(prints_column(prints));
     const std::span<Address> addresses = addresses_of(events);
     if (staging_ == nullptr) {
       describe_records(raw->records, addresses);
@@ -148,7 +150,7 @@ Intake::Prepared Intake::prepare(Table table, const std::optional<RawColumn>& ra
   }
   events.columns.append_range(saved.columns | std::views::as_rvalue);
   sort_by_run(events);
-  batch.saved = split_off_saved_times(events, !saved.columns.empty());
+  batch.saved = split_off_saved(events, saved.columns.size());
   for (size_t first = 0; const auto rows : runs_of(events) | std::views::chunk_by(std::equal_to())) {
     batch.runs.push_back(rows.size() == events.rows ? summary_of(events)
                                                     : summary_of(events.slice(first, rows.size())));
@@ -171,18 +173,17 @@ Intake::Run& Intake::run_for(uint32_t number) {
   using enum Inheritance::Records;
   const auto history = replaced_.history ? replaced_.history(number) : std::vector<pb::Change::Run>();
   std::vector<Ancestor> ancestors;
-  if (!uploaded_.has_raw) ancestors = ancestors_of(context_, scratch_, history);
+  if (!uploaded_.has_raw && !history.empty())
+    ancestors = ancestors_of(context_, scratch_, history, replaced_.alike({history.back().write(), number}));
   const bool inherits = !ancestors.empty();
   // A run that has its own records, or none, is compared all the same, for its numbering.
   if (!inherits && !history.empty())
     ancestors.push_back(as_left(context_.catalog.view(), {history.back().write(), number}));
+  Inheritance::Rule rule = replaced_.rule;
+  rule.records = inherits ? kInherited : uploaded_.has_raw ? kOwn : kNone;
+  rule.may_give_up = !inherits && (uploaded_.has_raw || replaced_.trusts_numbers);
   RunWriter writer({context_, scratch_, staging_ == nullptr, numbers_, pool_, segments_, memory_, encoder_},
-                   std::move(ancestors),
-                   {.key = replaced_.key,
-                    .records = inherits            ? kInherited
-                               : uploaded_.has_raw ? kOwn
-                                                   : kNone,
-                    .may_give_up = !inherits && (uploaded_.has_raw || replaced_.trusts_numbers)});
+                   std::move(ancestors), std::move(rule));
   return runs_.emplace(number, Run{{.number = number}, std::move(writer), inherits}).first->second;
 }
 

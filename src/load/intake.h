@@ -30,7 +30,8 @@ struct Uploaded {
 // What the runs of a reprocessing are compared with.
 struct Replaced {
   std::function<std::vector<pb::Change::Run>(uint32_t run)> history;
-  Key key;
+  std::function<std::set<uint64_t>(VersionId)> alike;
+  Inheritance::Rule rule;  // But for what depends on the run.
   bool trusts_numbers = false;
 };
 

@@ -9,6 +9,7 @@
 #include "index/segment_rows.h"
 #include "snapshots/bulk_read.h"
 #include "snapshots/events.h"
+#include "writing/record_digest.h"
 
 namespace corrow::dataset {
 namespace {
@@ -41,45 +42,97 @@ std::vector<uint64_t> hashes_of(const Key& key, const Table& table, std::span<co
   return hashes;
 }
 
-// `claims` are in order of time.
-void find_rivals(const Key& key, const Table& events, std::span<const Claim> claims, const Table& stored,
-                 Rivals& rivals) {
-  // Nearly every time has just one number, so only the others are looked at.
-  std::vector<Claim> contested;
+// The claims and the stored rows of the times that have several numbers between them.
+struct Contest {
+  // `all` are in order of time.
+  Contest(const Table& its_events, std::span<const Claim> all, const Table& its_stored);
+
+  std::optional<Tie> first_tie(const Key& key) const;
+  void count_trades(const std::string& column, Trades& trades) const;
+
+  struct Group {
+    size_t first_claim, claims, first_row, rows;
+  };
+  const Table& events;
+  const Table& stored;
+  std::vector<Group> groups;  // One for each time.
+  std::vector<Claim> claims;
+  std::vector<uint32_t> rows;  // Of the claims.
   std::vector<uint32_t> stored_rows;
+  std::vector<uint64_t> prints;  // Of `stored_rows`. They are 0 unless a claim has a record.
+};
+
+Contest::Contest(const Table& its_events, std::span<const Claim> all, const Table& its_stored)
+    : events(its_events), stored(its_stored) {
   const std::span<const Nanos> times = times_of(stored);
-  auto claim = std::ranges::lower_bound(claims, times.front(), {}, &Claim::time);
+  auto claim = std::ranges::lower_bound(all, times.front(), {}, &Claim::time);
   for (uint32_t first = 0, end = 0; first < stored.rows; first = end) {
     const Nanos time = times[first];
     while (end < stored.rows && times[end] == time) ++end;
-    const auto from = std::find_if(claim, claims.end(), [&](Claim each) { return each.time >= time; });
-    claim = std::find_if(from, claims.end(), [&](Claim each) { return each.time > time; });
+    const auto from = std::find_if(claim, all.end(), [&](Claim each) { return each.time >= time; });
+    claim = std::find_if(from, all.end(), [&](Claim each) { return each.time > time; });
     if (from == claim ||
         (from + 1 == claim && first + 1 == end && numbers_of(events)[from->row] == numbers_of(stored)[first]))
       continue;
-    contested.insert(contested.end(), from, claim);
+    groups.emplace_back(claims.size(), claim - from, stored_rows.size(), end - first);
+    claims.insert(claims.end(), from, claim);
     stored_rows.append_range(std::views::iota(first, end));
   }
-  rivals.shares_a_time |= std::ranges::any_of(contested, &Claim::is_met);
-  if (rivals.first) return;
+  rows.assign_range(claims | std::views::transform(&Claim::row));
+  prints.resize(stored_rows.size());
+}
 
+std::optional<Tie> Contest::first_tie(const Key& key) const {
   using Saved = std::tuple<Nanos, uint64_t, uint64_t, uint64_t>;  // Its time, key, record and number.
   std::vector<Saved> saved;
-  for (const auto [row, hash] : std::views::zip(stored_rows, hashes_of(key, stored, stored_rows, events)))
-    saved.emplace_back(times[row], hash, print_of(stored, row), numbers_of(stored)[row]);
+  for (const auto [row, hash, print] :
+       std::views::zip(stored_rows, hashes_of(key, stored, stored_rows, events), prints))
+    saved.emplace_back(times_of(stored)[row], hash, print, numbers_of(stored)[row]);
   std::ranges::sort(saved);
-  const std::vector rows(std::from_range, contested | std::views::transform(&Claim::row));
-  for (const auto [own, hash] : std::views::zip(contested, hashes_of(key, events, rows, stored))) {
-    const uint64_t number = numbers_of(events)[own.row], print = print_of(events, own.row);
+  std::optional<Tie> tie;
+  for (const auto [own, hash] : std::views::zip(claims, hashes_of(key, events, rows, stored))) {
+    const uint64_t number = numbers_of(events)[own.row];
     const auto look_among = [&](uint64_t least_print, uint64_t greatest_print) {
       auto other = std::ranges::lower_bound(saved, Saved{own.time, hash, least_print, 0});
       if (other != saved.end() && std::get<3>(*other) == number) ++other;
       if (other != saved.end() && *other <= Saved{own.time, hash, greatest_print, UINT64_MAX})
-        rivals.first = {number, std::get<3>(*other), own.time};
+        tie = {number, std::get<3>(*other), own.time};
     };
-    own.record == Claim::Record::kSaysNothing ? look_among(0, UINT64_MAX) : look_among(print, print);
+    own.record == Claim::Record::kSaysNothing ? look_among(0, UINT64_MAX)
+                                              : look_among(own.print & ~kDigestBits, own.print | kDigestBits);
     if (own.record == Claim::Record::kOfNewEvent) look_among(0, 0);
-    if (rivals.first) return;
+    if (tie) break;
+  }
+  return tie;
+}
+
+// A time counts if it has just the values that it had, but for events that it has lost or gained.
+void Contest::count_trades(const std::string& column, Trades& trades) const {
+  if (events.find(column) == nullptr || stored.find(column) == nullptr) return;
+  const std::vector<uint64_t> given = hashes_of(*events.find(column), rows);
+  const std::vector<uint64_t> saved = hashes_of(*stored.find(column), stored_rows);
+  std::vector<uint64_t> now, before;
+  for (const Group& group : groups) {
+    now.assign_range(std::span(given).subspan(group.first_claim, group.claims));
+    before.assign_range(std::span(saved).subspan(group.first_row, group.rows));
+    if (now == before) continue;
+    std::ranges::sort(now);
+    std::ranges::sort(before);
+    if (!std::ranges::includes(now, before) && !std::ranges::includes(before, now)) continue;
+    const std::span numbers = numbers_of(stored).subspan(stored_rows[group.first_row], group.rows);
+    std::vector records(std::from_range, std::span(prints).subspan(group.first_row, group.rows));
+    std::ranges::sort(records);
+    for (size_t at = group.first_claim; at < group.first_claim + group.claims; ++at) {
+      const Claim& own = claims[at];
+      const uint64_t number = numbers_of(events)[own.row];
+      const size_t place = std::ranges::lower_bound(numbers, number) - numbers.begin();
+      if (!own.is_met || place == numbers.size() || numbers[place] != number ||
+          given[at] == saved[group.first_row + place])
+        continue;
+      if (own.record == Claim::Record::kAsSaved && std::ranges::equal_range(records, own.print).size() == 1)
+        continue;
+      if (trades.events++ == 0) trades.first = {.event = number, .time = own.time};
+    }
   }
 }
 
@@ -94,35 +147,55 @@ void check_key(const Key& key, const Schema& schema) {
   }
 }
 
-uint64_t print_of(const Table& events, uint32_t row) {
-  const Address& address = events.columns.back().values<Address>()[row];
-  return address.volume == 0 ? 0 : ((uint64_t{address.length} + 1) << 32) | address.checksum;
+uint64_t print_if_lost(const Address& address) {
+  return address.volume == 0 ? 0 : mix((uint64_t{address.length} << 32) | address.checksum) | 1;
 }
 
-void find_other_keys(const Key& key, const Table& events, const Table& stored, const SameEvents& same,
-                     const std::function<void(uint32_t, std::string_view)>& found) {
-  for (const std::string& name : key) {
-    const Column *given = events.find(name), *old = stored.find(name);
-    if (given == nullptr || old == nullptr) continue;
-    for (const auto [row, now, before] :
-         std::views::zip(same.rows, hashes_of(*given, same.rows), hashes_of(*old, same.stored_rows)))
-      if (now != before) found(row, name);
-  }
+std::vector<uint64_t> saved_prints(ObjectReader& reader, std::vector<Address> addresses,
+                                   const std::function<void()>& step) {
+  std::map<size_t, uint64_t> lost;
+  for (const auto [row, is_lost] : std::views::enumerate(reader.are_written_off(addresses)))
+    if (is_lost) lost[row] = print_if_lost(std::exchange(addresses[row], {}));
+  std::vector<uint64_t> prints = read_prints(reader, addresses, step);
+  for (const auto& [row, print] : lost) prints[row] = print;
+  return prints;
+}
+
+std::vector<bool> differences(const std::string& column, const Table& events, const Table& stored,
+                              const SameEvents& same) {
+  const Column *given = events.find(column), *old = stored.find(column);
+  if (given == nullptr || old == nullptr) return std::vector<bool>(same.rows.size());
+  return {std::from_range, std::views::zip_transform(std::not_equal_to(), hashes_of(*given, same.rows),
+                                                     hashes_of(*old, same.stored_rows))};
 }
 
 void find_rivals(ObjectReader& reader, std::span<const SegmentInfo> version, const Key& key,
-                 const Table& events, std::vector<Claim> claims, Rivals& rivals) {
+                 const Table& events, std::vector<Claim> claims, Rivals& rivals,
+                 const std::function<void()>& step) {
   if (!std::ranges::is_sorted(claims, {}, &Claim::time)) std::ranges::sort(claims, {}, &Claim::time);
   for (const SegmentInfo& segment : version) {
     const std::span within(std::ranges::lower_bound(claims, segment.first_time, {}, &Claim::time),
                            std::ranges::upper_bound(claims, segment.last_time, {}, &Claim::time));
     if (within.empty()) continue;
     const uint32_t end = rows_before(reader, segment, within.back().time + 1);
-    const uint32_t step = rows_to_read(reader, segment);
-    for (uint32_t first = rows_before(reader, segment, within.front().time); first < end; first += step)
-      find_rivals(key, events, within, read_rows_in_bulk(reader, segment, first, std::min(step, end - first)),
-                  rivals);
+    const uint32_t rows = rows_to_read(reader, segment);
+    for (uint32_t first = rows_before(reader, segment, within.front().time); first < end; first += rows) {
+      const Table stored = read_rows_in_bulk(reader, segment, first, std::min(rows, end - first));
+      Contest contest(events, within, stored);
+      rivals.shares_a_time |= std::ranges::any_of(contest.claims, &Claim::is_met);
+      if (rivals.first || contest.groups.empty()) continue;
+      if (std::ranges::any_of(contest.claims,
+                              [](const Claim& own) { return own.record != Claim::Record::kSaysNothing; }))
+        contest.prints = saved_prints(reader, addresses_in(stored, contest.stored_rows), step);
+      rivals.first = contest.first_tie(key);
+      for (auto& [column, trades] : rivals.trades) contest.count_trades(column, trades);
+    }
   }
+}
+
+std::vector<Address> addresses_in(const Table& events, std::span<const uint32_t> rows) {
+  const std::span addresses = events.columns.back().values<Address>();
+  return {std::from_range, rows | std::views::transform([&](uint32_t row) { return addresses[row]; })};
 }
 
 }  // namespace corrow::dataset

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "writing/event_numbers.h"
 
@@ -13,12 +14,17 @@ using Key = std::vector<std::string>;
 // Throws kInput unless events of this schema have all of its columns.
 void check_key(const Key& key, const Schema& schema);
 
-// Stands for the row's record, by its length and checksum. 0 for none.
-uint64_t print_of(const Table& events, uint32_t row);
+std::vector<Address> addresses_in(const Table& events, std::span<const uint32_t> rows);
 
-// Calls `found` with each row of `events` whose value in a column of the key is not its stored one.
-void find_other_keys(const Key& key, const Table& events, const Table& stored, const SameEvents& same,
-                     const std::function<void(uint32_t row, std::string_view column)>& found);
+// The prints of these stored records. One that is written off is known only by its length and checksum.
+std::vector<uint64_t> saved_prints(ObjectReader& reader, std::vector<Address> addresses,
+                                   const std::function<void()>& step);
+// The print that saved_prints() gives for such a record.
+uint64_t print_if_lost(const Address& address);
+
+// Whether each of `same.rows` has another value than its stored one in the column.
+std::vector<bool> differences(const std::string& column, const Table& events, const Table& stored,
+                              const SameEvents& same);
 
 // An uploaded row, and a time at which it may have been saved.
 struct Claim {
@@ -27,7 +33,8 @@ struct Claim {
   Nanos time;
   uint32_t row;
   Record record;
-  bool is_met;  // Its number is saved at that time.
+  bool is_met;     // Its number is saved at that time.
+  uint64_t print;  // Of the record, unless that says nothing.
 };
 
 // An uploaded event, and a saved one with another number that it may be, having its time and key.
@@ -37,13 +44,21 @@ struct Tie {
   Nanos time = 0;
 };
 
+// Events of one time that have each other's saved values of a column, though their keys are unchanged.
+struct Trades {
+  uint64_t events = 0;
+  Tie first;
+};
+
 struct Rivals {
   std::optional<Tie> first;
   bool shares_a_time = false;  // A claim that is met does so with another event, whatever their keys.
+  std::map<std::string, Trades> trades;  // By column. Only those that are here already are looked at.
 };
 
-// Adds what the segments of one version show.
+// Adds what the segments of one version show. Calls `step` as it reads records.
 void find_rivals(ObjectReader& reader, std::span<const SegmentInfo> version, const Key& key,
-                 const Table& events, std::vector<Claim> claims, Rivals& rivals);
+                 const Table& events, std::vector<Claim> claims, Rivals& rivals,
+                 const std::function<void()>& step);
 
 }  // namespace corrow::dataset

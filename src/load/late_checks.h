@@ -8,12 +8,15 @@
 namespace corrow::dataset {
 
 // The run's, once each version that an earlier release made has been compared with the one before, as far as
-// both can be read. The catalog keeps the outcomes.
+// both can be read. The outcomes become a change of the dataset.
 Numberings checked_numberings(Context& context, const std::string& dataset, uint32_t run,
                               const std::function<void()>& step);
 
 // Does that for the dataset's runs that have friends, before an expiry frees the evidence.
 void check_runs_with_friends(Context& context, const std::string& dataset, const std::function<void()>& step);
+
+// Turns release 0.9.0's records in `numbering/` into changes, which have notes, once no node writes them.
+void log_old_findings(Context& context);
 
 // The actions "vouch" and "renumbered".
 Json vouch(Context& context, const Caller& caller, const Json& request);

@@ -9,6 +9,7 @@
 #include "load/trim.h"
 #include "snapshots/authors.h"
 #include "snapshots/expiry.h"
+#include "snapshots/numberings.h"
 #include "snapshots/request.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
@@ -175,7 +176,8 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
                                    : reprocess ? "reprocess"
                                                : "load",
                                    request),
-                         Copies(context_.catalog.view(), request)};
+                         Copies(context_.catalog.view(), request),
+                         flag_of(request, "pointers")};
   const std::optional<Nanos> time_step = optional_time_of(request, "time_step");
   const bool survey = flag_of(request, "survey");
   const bool dry_run = survey || flag_of(request, "dry_run");
@@ -189,10 +191,16 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   // The events of a trim or a copy have been saved before, so their numbers and times are right.
   const bool are_known = load.trims || load.copies;
   const Key key = are_known ? Key{"event"} : load.key.value_or(base->key);
-  Replaced replaced{.key = key, .trusts_numbers = load.consent.trust_numbers};
+  Replaced replaced{.rule = {.key = key, .step = caller.working},
+                    .trusts_numbers = load.consent.trust_numbers};
+  if (!are_known)
+    replaced.rule.is_measured = [&](const std::string& name) { return !derivation.comes_from_row(name); };
   if (reprocess && !survey) {
     replaced.history = [this, dataset, revision = base->revision](uint32_t run) {
       return context_.histories.kept(context_.catalog.view(), dataset, run, revision);
+    };
+    replaced.alike = [this, dataset](VersionId id) {
+      return Numberings(context_.histories, context_.catalog.view(), dataset, id.run).alike(id.write);
     };
   }
   // A try that follows a saved one is only compared with that, and needs no room.

@@ -145,13 +145,20 @@ Ancestor as_left(const CatalogView& view, VersionId id) {
 }
 
 std::vector<Ancestor> ancestors_of(Context& context, Staging& scratch,
-                                   std::span<const pb::Change::Run> history) {
+                                   std::span<const pb::Change::Run> history,
+                                   const std::set<uint64_t>& alike) {
   const std::vector<VersionId> versions = latest_first(history);
   const bool any_record = std::ranges::any_of(
       versions, [&](VersionId id) { return version_of(context.catalog.view(), id)->raw_digest() != 0; });
   std::vector<Ancestor> ancestors;
   if (!any_record) return ancestors;
-  for (const VersionId id : versions) ancestors.append_range(ancestors_for(context, scratch, id, history));
+  using enum Ancestor::Role;
+  for (const VersionId id : versions) {
+    for (Ancestor& each : ancestors_for(context, scratch, id, history)) {
+      each.role = id == versions[0] ? kCurrent : alike.contains(id.write) ? kEarlier : kOfOtherNumbering;
+      ancestors.push_back(std::move(each));
+    }
+  }
   return ancestors;
 }
 

@@ -7,6 +7,8 @@ namespace corrow::dataset {
 
 // A version of a run, as a reprocessing takes raw records from it.
 struct Ancestor {
+  enum class Role : uint8_t { kCurrent, kEarlier, kOfOtherNumbering };
+
   // Scratch segments, made from the labels of its packs, may stand in for those that are written off.
   Sequence segments;
   // Written off, so nothing says which events they had.
@@ -18,6 +20,7 @@ struct Ancestor {
   // If there is one, `segments` may have events that the version had dropped. Then they hold only for an
   // upload whose records come to this digest, which is the version's.
   std::optional<uint64_t> proof;
+  Role role = Role::kCurrent;
 
   bool may_have_lost(uint64_t event) const;
 };
@@ -26,8 +29,8 @@ struct Ancestor {
 Ancestor as_left(const CatalogView& view, VersionId id);
 
 // The versions in a run's `history`, the current one first. Earlier ones still know the events that it has
-// dropped. Empty if none has a record.
+// dropped. `alike` are those that agree with the current one. Empty if none has a record.
 std::vector<Ancestor> ancestors_of(Context& context, Staging& scratch,
-                                   std::span<const pb::Change::Run> history);
+                                   std::span<const pb::Change::Run> history, const std::set<uint64_t>& alike);
 
 }  // namespace corrow::dataset

@@ -41,27 +41,14 @@ std::vector<UploadedRun> all_runs(const Uploaded& uploaded, const LoadRequest& r
   return all;
 }
 
-// Records in the new `version` of a run what its upload has shown of its events. Returns whether it starts a
-// numbering. `history` is the run's whole one.
-bool set_numbering(const CatalogView& view, std::span<const pb::Change::Run> history, const UploadedRun& run,
-                   VersionId replaced, bool is_trim, pb::Version& version) {
-  pb::Numbering& numbering = *version.mutable_numbering();
-  if (is_trim || has_same_events(version, *version_of(view, replaced))) {
-    numbering = kept_numbering(replaced.write);
-  } else {
-    numbering = run.compared.value_or(Inherited()).numbering();
-  }
-  const VersionId same{numbering.same_as(), run.number};
-  if (same.write == 0 || (numbering.gains() && !Numberings(view, history).is_complete(same.write)))
-    return true;
-  if (may_use(view, kLevel8)) return false;
-  // Nodes of release 0.8.0 go by these.
-  const auto earlier = version_of(view, same);
-  version.set_numbered_by(numbered_by(same, *earlier));
-  version.mutable_descent()->set_from(same.write);
-  version.mutable_descent()->set_gained(static_cast<int64_t>(run.rows) - rows_of(*earlier).value_or(0));
-  version.mutable_descent()->set_greatest_event(UINT64_MAX);
-  return false;
+// What the upload has shown of the events of the run's new `version`.
+pb::Numbering numbering_of(const UploadedRun& run, const pb::Version& version, uint64_t replaced_write,
+                           const pb::Version& replaced) {
+  const Inherited found = run.compared.value_or(Inherited());
+  if (!may_have_same_events(version, replaced) || found.has_other_record) return found.numbering();
+  pb::Numbering numbering = kept_numbering(replaced_write);
+  numbering.set_is_final(found.is_whole);
+  return numbering;
 }
 
 // The first table from the revision `seen` on in which the run has that version, or null.
@@ -132,9 +119,15 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
       version.set_carried_over(copy->declared && !copy->vouched);
       *version.mutable_numbering() = copy->numbering;
     }
-    const bool is_renumbered = replaced && request.reprocess && !request.copies &&
-                               set_numbering(view, context.histories.whole(view, request.dataset, run.number),
-                                             run, old->id, request.trims, version);
+    bool is_renumbered = false;
+    if (replaced && request.reprocess && !request.copies) {
+      const pb::Numbering& numbering = *version.mutable_numbering() =
+          request.trims ? kept_numbering(old->id.write)
+                        : numbering_of(run, version, old->id.write, *replaced);
+      is_renumbered = numbering.same_as() == 0 ||
+                      (numbering.gains() && !Numberings(context.histories, view, request.dataset, run.number)
+                                                 .is_complete(numbering.same_as()));
+    }
     const Interval span{std::min(run.events.start, recorded.front().start),
                         std::max(run.events.end, recorded.back().end)};
     candidates_.push_back({run, std::move(version), recorded, span, is_renumbered});
@@ -167,9 +160,12 @@ void Publication::transact(const std::function<void(Transaction&)>& body) {
 bool Publication::has_same_digests(const Candidate& candidate, const CatalogView& view, VersionId id) const {
   const auto saved = version_of(view, id);
   const pb::Version& given = candidate.version;
+  // The same pointers may have come without their digests, as all did before release 0.10.0.
+  const bool may_have_same_records = !has_raw_ || given.raw_digest() == saved->raw_digest() ||
+                                     (!request_.reprocess && request_.has_pointers &&
+                                      given.raw_digest() != 0 && given.raw_bytes() != saved->raw_bytes());
   return std::cmp_equal(given.rows(), rows_of(*saved).value_or(given.rows())) &&
-         given.fields_digest() == saved->fields_digest() &&
-         (!has_raw_ || given.raw_digest() == saved->raw_digest()) &&
+         given.fields_digest() == saved->fields_digest() && may_have_same_records &&
          (!request_.live || saved->freed() || candidate.recorded == recorded_of(view, id, *saved)) &&
          // A reprocessing may do no more than vouch for the recorded time.
          (!request_.live || !request_.reprocess || request_.trims || is_vouched(*saved));

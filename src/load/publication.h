@@ -22,6 +22,7 @@ struct LoadRequest {
   std::optional<Key> key;           // If it declares the dataset's.
   pb::Author author;
   Copies copies;
+  bool has_pointers = false;
 };
 
 // Decides what an upload does to the run table, and makes that one change.

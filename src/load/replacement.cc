@@ -59,6 +59,15 @@ std::string explain(const Tie& tie, Inherited::From from) {
           : "");
 }
 
+std::string explain(const std::string& column, const Trades& trades) {
+  return std::format(
+      "events of one time have traded their values of '{0}', as event {1} at {2} has, and kept their key. A "
+      "key "
+      "that was made from the rows' order does that. If '{0}' is the detector's, name it in the 'key' "
+      "(--key)",
+      column, trades.first.event, trades.first.time);
+}
+
 }  // namespace
 
 Consent::Consent(const Json& request)
@@ -102,11 +111,22 @@ Json Replacement::report() const {
 }
 
 void Replacement::check_same_events(const Consent& consent) const {
-  if (!goes_by_numbers_ || !run_.compared || consent.trust_numbers) return;
+  if (!goes_by_numbers_ || !run_.compared) return;
   const Inherited& found = *run_.compared;
-  if (!found.mismatch && !found.tie) return;
-  const std::string cause =
-      found.mismatch ? explain(*found.mismatch, found.from) : explain(*found.tie, found.from);
+  // To trust the run's numbers says nothing of those that it no longer has.
+  if (found.dropped_mismatch || found.dropped_tie) {
+    fail(Fault::kInput,
+         "the events of run {} could get other events' raw records, from an earlier version: {}. The run has "
+         "dropped that event since. If this is a new one, give it a number that was never used, or include "
+         "'raw'",
+         run_.number,
+         found.dropped_mismatch ? explain(*found.dropped_mismatch, found.from)
+                                : explain(*found.dropped_tie, found.from));
+  }
+  if (consent.trust_numbers || (!found.mismatch && !found.tie && !found.traded)) return;
+  const std::string cause = found.mismatch ? explain(*found.mismatch, found.from)
+                            : found.tie    ? explain(*found.tie, found.from)
+                                           : explain(found.traded->first, found.traded->second);
   if (run_.inherited) {
     fail(Fault::kInput, "the events of run {} could get other events' raw records: {}. Otherwise {}. {}",
          run_.number, cause, kHowToKeepRecords, kCostOfNewNumbering);

@@ -33,8 +33,10 @@ std::vector<EncodedSegment> encode(const RunWriter::Sink& sink, Table& rows,
 void RunWriter::add(Table events, const HeldRecords& records, Table saved) {
   if (!records.empty()) records_.adopt(records, addresses_of(events));
   const size_t segment_rows = full_segment_rows(sink_.context, events.schema());
-  if (inheritance_ && !saved.columns.empty())
-    saved_times_ = events.columns.emplace_back(std::move(saved.columns[0])).field;
+  if (inheritance_ && !merging_) {
+    saved_ = saved.schema();
+    events.columns.append_range(saved.columns | std::views::as_rvalue);
+  }
   row_bytes_ = events.bytes() / events.rows;
   const size_t sortable = std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / row_bytes_);
   const size_t unit = std::max<size_t>(sortable / segment_rows, 1) * segment_rows;
@@ -48,10 +50,12 @@ void RunWriter::flush() {
   if (buffer_.rows() > 0) cut(buffer_.rows());
 }
 
+bool RunWriter::has_prints() const { return std::ranges::contains(saved_, kPrints, &Field::name); }
+
 void RunWriter::cut(size_t rows) {
   Table front = buffer_.take(rows);
   auto records = std::make_shared<const HeldRecords>(std::exchange(records_, {}));
-  if (!records->empty()) records_.adopt(*records, buffer_.addresses(saved_times_ ? 1 : 0));
+  if (!records->empty()) records_.adopt(*records, buffer_.addresses(saved_.size()));
   scattered_ |= last_ && key_of(front, 0) < *last_;
   last_ = key_of(front, rows - 1);
   if (!merging_) sink_.numbers.add(front);
@@ -67,24 +71,23 @@ void RunWriter::cut(size_t rows) {
 
 // Scattered rows wait for the merge, or each buffer of them would read the whole saved version.
 void RunWriter::inherit(Table& rows) {
-  const Table saved = split_off_saved_times(rows, saved_times_.has_value());
-  if (parks()) return park_saved_times(rows, saved);
+  const Table saved = split_off_saved(rows, saved_.size());
+  if (parks()) return park_saved(rows, saved);
   inheritance_->fill_addresses(rows, saved);
 }
 
 void RunWriter::inherit_merged(Table& rows) {
+  const Table riders = split_off_saved(rows, has_prints() ? 2 : 1);
   std::vector<uint32_t> places;
-  for (const auto [row, time] : std::views::enumerate(rows.columns.back().values<Nanos>())) {
+  for (const auto [row, time] : std::views::enumerate(riders.columns[0].values<Nanos>())) {
     if (time != kNoWatermark) places.push_back(row);
   }
-  Table parked = rows.take(places);
-  rows.columns.pop_back();
   if (places.empty()) return;
-  Table saved = split_off_saved_times(parked, true);
-  if (saved_times_) {
-    saved.columns[0].field = *saved_times_;
+  Table parked = rows.take(places), saved = riders.take(places);
+  if (saved.columns.size() > saved_.size()) {
+    saved.columns.erase(saved.columns.begin());
   } else {
-    saved.columns.clear();
+    saved.columns[0].field = saved_[0];
   }
   inheritance_->fill_addresses(parked, saved);
   const std::span<Address> addresses = addresses_of(rows);
@@ -138,7 +141,9 @@ std::vector<SegmentInfo> RunWriter::finish() {
     const size_t rows = std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / 2 / row_bytes_);
     merge_sequences(
         sink_.context.reader, unmerged, rows,
-        inheritance_ ? unpark_saved_times : +[](Table events) { return events; },
+        [this](Table events) {
+          return inheritance_ ? unpark_saved(std::move(events), has_prints()) : std::move(events);
+        },
         [this](Table events) { add(std::move(events)); });
     flush();
     sink_.window.drain();

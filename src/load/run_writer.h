@@ -50,6 +50,7 @@ class RunWriter {
 
  private:
   bool parks() const { return scattered_ && inheritance_; }
+  bool has_prints() const;
   void cut(size_t rows);
   void inherit(Table& rows);
   void inherit_merged(Table& rows);
@@ -62,7 +63,7 @@ class RunWriter {
   std::vector<Ancestor> inherited_;
   std::optional<Inheritance> inheritance_;
   RowBuffer buffer_;
-  std::optional<Field> saved_times_;  // The upload's. They are the last column of the buffer.
+  Schema saved_;  // The upload's saved times and prints. They are the last columns of the buffer.
   size_t row_bytes_ = 0;
   HeldRecords records_;  // Of rows in the buffer.
   std::vector<Sequence> sequences_;

@@ -1,8 +1,10 @@
 #include "load/saved_time.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
+#include "base/plain.h"
 #include "snapshots/events.h"
 #include "snapshots/run_table.h"
 
@@ -52,28 +54,39 @@ Table derive_with_saved_times(expr::Derivation& derivation, Batch& batch, bool h
   return saved;
 }
 
-Table split_off_saved_times(Table& events, bool present) {
+Column prints_column(std::span<const uint64_t> prints) {
+  return {{std::string(kPrints), Type::kUInt64}, Bytes(bytes_of(prints))};
+}
+
+const Column* saved_times_in(const Table& saved) {
+  return saved.columns.empty() || saved.columns[0].field.name == kPrints ? nullptr : saved.columns.data();
+}
+
+Table split_off_saved(Table& events, size_t columns) {
   Table saved{.rows = events.rows};
-  if (!present) return saved;
-  saved.columns.push_back(std::move(events.columns.back()));
-  events.columns.pop_back();
+  const size_t first = events.columns.size() - columns;
+  saved.columns.assign_range(events.columns | std::views::drop(first) | std::views::as_rvalue);
+  events.columns.resize(first);
   return saved;
 }
 
-void park_saved_times(Table& events, const Table& saved) {
+void park_saved(Table& events, const Table& saved) {
   Column parked = no_saved_times(events.rows);
-  std::ranges::replace_copy(saved.columns.empty() ? times_of(events) : saved.columns[0].values<Nanos>(),
+  const Column* times = saved_times_in(saved);
+  std::ranges::replace_copy(times != nullptr ? times->values<Nanos>() : times_of(events),
                             parked.values<Nanos>().begin(), kNoWatermark, kNoWatermark + 1);
   addresses_of(events);
   events.columns.insert(events.columns.end() - 1, std::move(parked));
+  if (const Column* prints = saved.find(kPrints)) events.columns.insert(events.columns.end() - 1, *prints);
 }
 
-Table unpark_saved_times(Table events) {
-  if (events.find(kSavedTime) == nullptr) {
-    events.columns.push_back(no_saved_times(events.rows));
-  } else {
-    std::iter_swap(events.columns.end() - 2, events.columns.end() - 1);
+Table unpark_saved(Table events, bool has_prints) {
+  if (events.find(kSavedTime) != nullptr) {
+    std::rotate(events.columns.end() - (has_prints ? 3 : 2), events.columns.end() - 1, events.columns.end());
+    return events;
   }
+  events.columns.push_back(no_saved_times(events.rows));
+  if (has_prints) events.columns.push_back(prints_column(std::vector<uint64_t>(events.rows)));
   return events;
 }
 

@@ -240,7 +240,7 @@ void Leftovers::add_step(const pb::Note::Step& step) {
   // Its client has then tried again, or been told that it failed.
   const bool was_unanswered = !reading_.lacks_many && own_.reached && step.revision() > *own_.reached;
   if (step.change().has_removal() && !step.change().has_repeat() && !step.change().has_key() &&
-      !was_unanswered)
+      step.change().findings().empty() && !was_unanswered)
     removals_.add(step);
   if (step.change().has_key() && !was_unanswered)
     key_.emplace(std::from_range, step.change().key().columns());

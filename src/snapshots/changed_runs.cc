@@ -64,12 +64,12 @@ bool is_addition(const CatalogView& view, const pb::Change::Run& run) {
 
 }  // namespace
 
-std::map<uint32_t, ChangedRun> changed_runs(const CatalogView& view, const std::string& dataset,
-                                            uint64_t since, uint64_t revision) {
+std::map<uint32_t, ChangedRun> changed_runs(RunHistories& histories, const CatalogView& view,
+                                            const std::string& dataset, uint64_t since, uint64_t revision) {
   std::map<uint32_t, ChangedRun> changed;
   if (since >= revision) return changed;
   History history = read_history(view, dataset, revision);
-  std::optional<History> earlier, whole;
+  std::optional<History> earlier;
   for (const auto& [number, versions] : versions_since(view, dataset, since, revision)) {
     const pb::Change::Run& last = versions.back();
     ChangedRun& run = changed[number] = {{last.span().start(), last.span().end()}};
@@ -78,12 +78,11 @@ std::map<uint32_t, ChangedRun> changed_runs(const CatalogView& view, const std::
       run.added_to = added_between(view, (*earlier)[number], history[number]);
     }
     if (versions.size() == 1) continue;
-    if (!whole) whole = whole_history(view, dataset);
-    const Numberings numberings(view, (*whole)[number]);
+    const std::set<uint64_t> alike = Numberings(histories, view, dataset, number).alike(last.write());
     for (const pb::Change::Run& version : versions) {
       run.time = {std::min(run.time.start, version.span().start()),
                   std::max(run.time.end, version.span().end())};
-      run.may_be_renumbered = run.may_be_renumbered || !numberings.agree(version.write(), last.write());
+      run.may_be_renumbered = run.may_be_renumbered || !alike.contains(version.write());
     }
   }
   // One that was deleted may be live again.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "snapshots/run_table.h"
+#include "snapshots/run_histories.h"
 
 namespace corrow::dataset {
 
@@ -14,7 +14,7 @@ struct ChangedRun {
 
 // By their numbers, those that changed after the revision `since` and up to `revision`. The view must have
 // it.
-std::map<uint32_t, ChangedRun> changed_runs(const CatalogView& view, const std::string& dataset,
-                                            uint64_t since, uint64_t revision);
+std::map<uint32_t, ChangedRun> changed_runs(RunHistories& histories, const CatalogView& view,
+                                            const std::string& dataset, uint64_t since, uint64_t revision);
 
 }  // namespace corrow::dataset

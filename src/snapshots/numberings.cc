@@ -4,13 +4,26 @@
 #include <ranges>
 
 namespace corrow::dataset {
+namespace {
+
+// These places, and all that the edges lead to.
+std::set<size_t> reached(const std::multimap<size_t, size_t>& edges, std::set<size_t> places) {
+  for (std::vector open(std::from_range, places); !open.empty();) {
+    auto [edge, end] = edges.equal_range(open.back());
+    for (open.pop_back(); edge != end; ++edge)
+      if (places.insert(edge->second).second) open.push_back(edge->second);
+  }
+  return places;
+}
+
+}  // namespace
 
 std::optional<int64_t> rows_of(const pb::Version& version) {
   if (!version.freed()) return version.rows();
   return version.has_freed_rows() ? std::optional(version.freed_rows()) : std::nullopt;
 }
 
-bool has_same_events(const pb::Version& one, const pb::Version& other) {
+bool may_have_same_events(const pb::Version& one, const pb::Version& other) {
   return one.fields_digest() != 0 && one.fields_digest() == other.fields_digest() &&
          (one.raw_digest() == other.raw_digest() || one.raw_digest() == 0 || other.raw_digest() == 0);
 }
@@ -18,70 +31,120 @@ bool has_same_events(const pb::Version& one, const pb::Version& other) {
 pb::Numbering kept_numbering(uint64_t write) {
   pb::Numbering numbering;
   numbering.set_same_as(write);
+  numbering.set_is_final(true);
   return numbering;
 }
 
-History whole_history(const CatalogView& view, const std::string& dataset) {
-  History history;
-  for (uint64_t step = 1, latest = latest_revision(view, dataset); step <= latest; ++step) {
-    const auto change = change_at(view, dataset, step);
-    for (const pb::Change::Run& run : change->runs())
-      if (run.has_span()) history[run.run()].push_back(run);
-  }
-  return history;
+void put_findings(Transaction& transaction, const std::string& dataset, const RunTable& table,
+                  const AgreedTime& time, std::span<const pb::Finding> findings) {
+  put_removal(transaction, dataset, table, time, {});  // Readers rely on a change having that or runs.
+  const std::string key = key::change(dataset, table.revision + 1);
+  pb::Change change = *transaction.get<pb::Change>(key);
+  change.mutable_findings()->Add(findings.begin(), findings.end());
+  transaction.put(key, std::move(change));
 }
 
-Numberings::Numberings(const CatalogView& view, std::span<const pb::Change::Run> history,
-                       const Checks& checks) {
-  for (uint64_t current = 0; const pb::Change::Run& made : history) {
-    const uint64_t before = std::exchange(current, made.write());
-    if (find(current) != nullptr) continue;
-    Version version{{current, made.run()}, made.version(), made.version() > 1 ? before : 0};
-    const auto saved = view.read<pb::Version>(key::version(version.id));
-    if (saved) version.rows = rows_of(*saved);
-    if (const auto later = view.get<pb::Numbering>(key::numbering(version.id))) {
-      version.stated = *later;
-    } else if (checks.contains(current)) {
-      version.stated = checks.at(current);
-    } else if (saved && (saved->has_numbering() || version.replaced == 0)) {
-      version.stated = saved->numbering();
+Numberings::Numberings(RunHistories& histories, const CatalogView& view, const std::string& dataset,
+                       uint32_t run, std::span<const pb::Finding> unsaved) {
+  std::map<uint64_t, std::set<uint64_t>> vouched;  // As release 0.9.0 has them: by each group's first.
+  const auto state = [&](Version& version, const pb::Numbering& numbering) {
+    if (&version == versions_.data()) is_renumbered_elsewhere_ = numbering.times_mislead();
+    if (numbering.is_vouched()) {
+      vouched[numbering.same_as()].insert({numbering.same_as(), version.id.write});
+    } else if (numbering.is_final() || !version.compared.is_final()) {
+      version.compared = numbering;
+      version.is_settled = true;
     }
-    const pb::Numbering stated = version.stated.value_or(pb::Numbering());
-    const bool keeps =
-        find(stated.same_as()) != nullptr && (!stated.gains() || is_complete(stated.same_as()));
-    version.numbering = keeps ? numbering_of(stated.same_as()) : current;
-    versions_.push_back(std::move(version));
+  };
+  std::vector<std::shared_ptr<const pb::Version>> records;
+  for (uint64_t current = 0; const pb::Change::Run& made : histories.whole(view, dataset, run)) {
+    const uint64_t before = std::exchange(current, made.write());
+    if (!places_.emplace(current, versions_.size()).second) continue;
+    Version& version =
+        versions_.emplace_back(VersionId{current, run}, made.version(), made.version() > 1 ? before : 0);
+    const auto saved = records.emplace_back(view.read<pb::Version>(key::version(version.id)));
+    version.is_settled = version.replaced == 0 || (saved && saved->has_numbering());
+    if (saved && saved->has_numbering()) state(version, saved->numbering());
+    if (const auto later = view.get<pb::Numbering>(key::numbering(version.id))) state(version, *later);
   }
+
+  std::vector<pb::Finding> findings = histories.findings(view, dataset, run);
+  findings.append_range(unsaved);
+  std::vector<std::set<uint64_t>> named;
+  for (const pb::Finding& finding : findings) {
+    if (places_.contains(finding.write())) state(versions_[places_[finding.write()]], finding.numbering());
+    if (finding.has_renumbered_elsewhere()) is_renumbered_elsewhere_ = finding.renumbered_elsewhere();
+    if (!finding.alike().empty()) named.emplace_back(std::from_range, finding.alike());
+  }
+  named.append_range(vouched | std::views::values);
+  for (const auto& [index, writes] : std::views::enumerate(named))
+    for (const uint64_t write : writes)
+      if (places_.contains(write)) add_within(places_[write], versions_.size() + index);
+
+  for (auto&& [own, version] : std::views::enumerate(versions_)) {
+    const auto other = places_.find(version.compared.same_as());
+    if (other == places_.end() || !records[own] || !records[other->second]) continue;
+    const pb::Version &later = *records[own], &earlier = *records[other->second];
+    if (!version.compared.is_final() && has_own_records(later) && earlier.raw_digest() != 0 &&
+        !later.freed() && !earlier.freed()) {
+      version.is_settled = false;
+      continue;
+    }
+    const bool are_equal = rows_of(later) && rows_of(later) == rows_of(earlier);
+    if (are_equal || !version.compared.gains()) add_within(own, other->second);
+    if (are_equal || version.compared.gains()) add_within(other->second, own);
+  }
+}
+
+void Numberings::add_within(size_t part, size_t whole) {
+  wholes_.emplace(part, whole);
+  parts_.emplace(whole, part);
 }
 
 const Numberings::Version* Numberings::find(uint64_t write) const {
-  const auto found = std::ranges::find(versions_, write, [](const Version& each) { return each.id.write; });
-  return found == versions_.end() ? nullptr : &*found;
+  return places_.contains(write) ? &versions_[places_.at(write)] : nullptr;
 }
 
-uint64_t Numberings::numbering_of(uint64_t write) const {
-  const Version* version = find(write);
-  return version != nullptr ? version->numbering : write;
+std::set<uint64_t> Numberings::writes_within(std::set<size_t> places) const {
+  std::set<uint64_t> writes;
+  for (const size_t place : reached(parts_, std::move(places)))
+    if (place < versions_.size()) writes.insert(versions_[place].id.write);
+  return writes;
+}
+
+bool Numberings::are_settled() const { return std::ranges::all_of(versions_, &Version::is_settled); }
+
+std::set<uint64_t> Numberings::alike(uint64_t write) const {
+  return places_.contains(write) ? writes_within(reached(wholes_, {places_.at(write)})) : std::set{write};
 }
 
 bool Numberings::all_agree_with(uint64_t write) const {
-  return std::ranges::all_of(versions_, [&](const Version& each) { return agree(each.id.write, write); });
+  return std::ranges::includes(alike(write), places_ | std::views::keys);
 }
 
-// A step that keeps a numbering only loses events, or only gains them and starts from a complete version. So
-// the largest version has all the numbers. That can't be said of steps that were merely vouched for.
 bool Numberings::is_complete(uint64_t write) const {
-  const Version* own = find(write);
-  return own != nullptr && std::ranges::all_of(versions_, [&](const Version& each) {
-           return each.rows && each.rows <= own->rows && !(each.stated && each.stated->is_vouched());
-         });
+  return places_.contains(write) && writes_within({places_.at(write)}) == alike(write);
+}
+
+std::set<std::set<uint64_t>> Numberings::groups() const {
+  std::set<std::set<uint64_t>> groups;
+  for (const size_t whole : parts_ | std::views::keys) {
+    std::set<uint64_t> group = writes_within({whole});
+    if (std::ranges::any_of(groups, [&](const auto& other) { return std::ranges::includes(other, group); }))
+      continue;
+    std::erase_if(groups, [&](const auto& other) { return std::ranges::includes(group, other); });
+    groups.insert(std::move(group));
+  }
+  return groups;
 }
 
 bool Numberings::times_mislead() const {
-  return std::ranges::any_of(versions_ | std::views::drop(1), [](const Version& each) {
-    const bool is_new = each.numbering == each.id.write;
-    return is_new && (each.replaced == 0 || !each.stated || each.stated->times_mislead());
-  });
+  return is_renumbered_elsewhere_ ||
+         std::ranges::any_of(versions_ | std::views::drop(1), [&](const Version& each) {
+           if (each.replaced != 0 && each.is_settled && !each.compared.times_mislead()) return false;
+           // Whether it has parted from a version that the one before it agreed with.
+           return each.replaced == 0 || !std::ranges::includes(alike(each.id.write), alike(each.replaced));
+         });
 }
 
 std::string Numberings::how_to_vouch(const std::string& dataset, uint64_t one, uint64_t other) const {

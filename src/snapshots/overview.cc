@@ -122,6 +122,7 @@ Json report_log(Context& context, const Caller& caller, const Json& request) {
       Json& entry = log.emplace_back(log_entry(action, change->author(), snapshot));
       if (change->has_time()) entry["time"] = change->time();
       for (const pb::Change::Run& run : change->runs()) entry["runs"].push_back(run.run());
+      if (action == "vouch") entry["runs"].push_back(change->findings(0).run());
       if (!change->removal().tag().empty()) entry["tag"] = change->removal().tag();
     }
     if (tags.contains(revision)) log.append_range(tags[revision] | std::views::as_rvalue);

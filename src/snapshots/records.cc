@@ -46,7 +46,7 @@ std::string segment(VersionId version, uint64_t first_row) {
   return std::format("{}{:014}", segments(version), first_row);
 }
 std::string numbering(VersionId version) {
-  return std::format("numbering/{:016x}/{}", version.write, version.run);
+  return std::format("{}{:016x}/{}", kNumberings, version.write, version.run);
 }
 std::string unread(VersionId version) {
   return std::format("{}{:016x}/{}", kUnread, version.write, version.run);

@@ -25,6 +25,7 @@ namespace key {
 inline constexpr std::string_view kExpiries = "expired/";
 inline constexpr std::string_view kFreeings = "freeing/";
 inline constexpr std::string_view kHeads = "dataset/";
+inline constexpr std::string_view kNumberings = "numbering/";
 inline constexpr std::string_view kSegments = "segment/";
 inline constexpr std::string_view kStaged = "staged/";
 inline constexpr std::string_view kStagings = "staging/";
@@ -52,7 +53,7 @@ std::string lead_in_page(std::string_view dataset, uint64_t page);
 std::string segments(uint64_t write);
 std::string segments(VersionId version);
 std::string segment(VersionId version, uint64_t first_row);
-std::string numbering(VersionId version);
+std::string numbering(VersionId version);  // Only release 0.9.0 wrote these.
 std::string unread(VersionId version);
 std::string untidy(VersionId version);
 std::string staging(uint64_t write);

@@ -25,6 +25,7 @@ const RunHistories::Index& RunHistories::index_of(const CatalogView& view, const
     index.secret = change->secret();
     if (change->removal().all()) index.deletions.push_back(index.revision);
     if (change->removal().has_expiry()) index.expiries.push_back(index.revision);
+    for (const pb::Finding& finding : change->findings()) index.findings.emplace(finding.run(), finding);
     for (const pb::Change::Run& run : change->runs()) {
       const auto span = run.has_span() ? std::optional(from_record(run.span())) : std::nullopt;
       index.steps.emplace(run.run(), Step{index.revision, run.write(), run.version(), span});
@@ -68,6 +69,22 @@ std::vector<pb::Change::Run> RunHistories::kept(const CatalogView& view, const s
       history.push_back(run_change({step.write, run}, step.version, step.span));
   }
   return history;
+}
+
+uint64_t RunHistories::write_at(const CatalogView& view, const std::string& dataset, uint32_t run,
+                                uint64_t revision) {
+  std::lock_guard lock(mutex_);
+  uint64_t write = 0;
+  for (auto [at, end] = index_of(view, dataset).steps.equal_range(run); at != end; ++at)
+    if (at->second.revision <= revision) write = at->second.write;
+  return write;
+}
+
+std::vector<pb::Finding> RunHistories::findings(const CatalogView& view, const std::string& dataset,
+                                                uint32_t run) {
+  std::lock_guard lock(mutex_);
+  const auto [first, end] = index_of(view, dataset).findings.equal_range(run);
+  return {std::from_range, std::ranges::subrange(first, end) | std::views::values};
 }
 
 }  // namespace corrow::dataset

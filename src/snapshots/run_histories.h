@@ -15,6 +15,10 @@ class RunHistories {
   // Up to `revision`: since its last deletion, and without the versions that had expired by then.
   std::vector<pb::Change::Run> kept(const CatalogView& view, const std::string& dataset, uint32_t run,
                                     uint64_t revision);
+  // The write of the last entry for the run up to `revision`, live or closed, or 0.
+  uint64_t write_at(const CatalogView& view, const std::string& dataset, uint32_t run, uint64_t revision);
+  // All that changes have of the run, oldest first.
+  std::vector<pb::Finding> findings(const CatalogView& view, const std::string& dataset, uint32_t run);
 
  private:
   // An entry of a change, in less memory.
@@ -30,6 +34,7 @@ class RunHistories {
     absl::btree_multimap<uint32_t, Step> steps;  // By run.
     std::vector<uint64_t> deletions;             // The revisions that deleted the whole dataset.
     std::vector<uint64_t> expiries;
+    std::multimap<uint32_t, pb::Finding> findings;  // By run.
   };
 
   const Index& index_of(const CatalogView& view, const std::string& dataset);

@@ -201,8 +201,9 @@ Json Snapshots::runs(const Caller& caller, const Json& request) {
   Json answer = {{"runs", std::move(runs)}};
   if (has(request, "changed_since")) {
     Json& list = answer["changed"] = Json::array();
-    for (const auto& [number, run] : changed_runs(context_.catalog.view(), dataset_of(request),
-                                                  number_of(request, "changed_since"), snapshot.id.revision))
+    for (const auto& [number, run] :
+         changed_runs(context_.histories, context_.catalog.view(), dataset_of(request),
+                      number_of(request, "changed_since"), snapshot.id.revision))
       list.push_back({{"run", number},
                       {"start", run.time.start},
                       {"end", run.time.end},

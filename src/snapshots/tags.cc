@@ -144,7 +144,7 @@ void require_holdable(const CatalogView& view, const std::string& dataset, const
     if (!is_gone(call)) held.insert(call.run);
   if (held.size() == table.closed.size()) return;
   const RunTable last = replay(view, of, {}, calls.back().of_revision);
-  History history = whole_history(view, of);
+  RunHistories histories;
   for (const RunTable::Entry& entry : table.closed) {
     const uint32_t run = entry.id.run;
     const RunTable::Entry* events = last.is_live(run) ? &*last.live : last.find(run);
@@ -152,7 +152,7 @@ void require_holdable(const CatalogView& view, const std::string& dataset, const
     const auto own = version_of(view, entry.id);
     const uint64_t added_to =
         own->addition().of_write() != 0 ? own->addition().of_write() : own->numbered_by();
-    if (events != nullptr && Numberings(view, history[run]).agree(added_to, events->id.write)) continue;
+    if (events != nullptr && Numberings(histories, view, of, run).agree(added_to, events->id.write)) continue;
     fail(Fault::kInput,
          "the snapshots of '{}' that the columns of run {} were added to have expired, so no tag can hold "
          "its events: add them to one that has not, or delete the run from '{}', and tag then",

@@ -24,6 +24,7 @@ from corrow.wire import Call, encode
 
 from tests.client.samples import SEARCH, SEARCH_TOML, T0, events, with_column
 from tests.client.test_resume import FORMATS, holds, large_events
+from tests.ingest.test_own_checksums import sealed
 
 PLACES = ["raw_file", "raw_offset", "raw_length", "raw_crc32"]
 pytestmark = pytest.mark.filterwarnings("ignore:.* have no raw record")
@@ -413,3 +414,34 @@ def test_numbers_of_those_names_are_still_ordinary_columns(db):
         table = table.append_column(name, table["flags"])
     assert db.load(table).count(prompt="raw_file == 1 and raw_offset == 1") == 15
     assert everything(db) == records([table])
+
+
+def framed(edition, header):
+    table = events()
+    return with_column(
+        table, "raw", [header + sealed(b"%d %04d" % (edition, row)) for row in range(len(table))]
+    )
+
+
+@pytest.mark.parametrize("header", [b"", b"header"])
+@pytest.mark.parametrize("skip", [[], ["raw_crc32"]])
+def test_a_replaced_file_is_noticed_if_its_records_end_in_their_own_crc(db, site, tmp_path, header, skip):
+    given = placed(framed(1, header), site)
+    first = db.load(given, skip=skip)
+    assert everything(db) == records([framed(1, header)])
+    site.rename(tmp_path / "old")
+    assert placed(framed(2, header), site) == given
+    with pytest.raises(corrow.InputError, match=r"0\.dat.*has changed"):
+        everything(db)
+    with pytest.raises(corrow.InputError, match="renumbered"):
+        db.reprocess(given, skip=skip).fetch(first.search())
+    assert everything(db) == records([framed(2, header)])
+
+
+def test_pointers_with_and_without_digests_are_the_same_records(db, site):
+    given = placed(events(), site)
+    first = db.load(given)
+    later = db.reprocess(given, skip=["raw_crc32"])
+    assert later.runs == {1: 2}
+    assert records(later.fetch(first.search())) == records([events()])
+    assert first.compare(later).unchanged == len(given)

@@ -3,8 +3,9 @@
 from pathlib import Path
 
 import pytest
-from corrow import InputError, cli
+from corrow import InputError, catalog, cli
 
+from tests.catalog import probes
 from tests.formats.stored import Stored
 from tests.friends.test_following import copy_energy, followed
 from tests.waiting import eventually
@@ -69,9 +70,13 @@ def test_no_key_makes_other_events_pass(stored, name):
     assert len(followed(snapshot, mine.dataset)) == 40
 
 
-def test_an_expiry_checks_first_also_after_a_restore_from_the_disks_alone(tmp_path):
+def test_an_expiry_checks_first_and_a_restore_from_the_disks_alone_keeps_the_outcome(tmp_path):
     with Stored(ARCHIVE, tmp_path).running(has_backup=False) as stored:
         db = stored.cluster.connect("calibrated")
         db.expire(0, yes=True)
         eventually(lambda: db.usage()["to_free"] == 0)
+        check_answers(stored, "calibrated")
+        stored.cluster.down()
+        catalog.restore(stored.cluster, None)
+        probes.agree(stored.cluster)
         check_answers(stored, "calibrated")

@@ -62,7 +62,9 @@ def test_a_number_that_is_used_again_gets_no_old_value(db, mine, loss, expires):
     if expires:
         db.expire(0, yes=True)
     snapshot = db.reprocess(in_order([*TIMES, 55]), trust_numbers=True)
-    assert (followed(snapshot, early), followed(snapshot, late)) == (None, None)
+    assert followed(snapshot, late) is None
+    # After the trim, no version that has just the first one's events is known to lie within this one.
+    assert followed(snapshot, early) == (set(TIMES) if loss == "revert" else None)
     with pytest.raises(InputError, match="renumbered"):
         mine.add_columns({"run": [1], "event": [0], "other": [1]}, of=snapshot)
     assert followed(snapshot, copy_energy(mine, snapshot, replace=True)) == {*TIMES, 55}

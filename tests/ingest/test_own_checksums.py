@@ -56,4 +56,6 @@ def test_a_fetch_from_a_later_snapshot_tells_them_apart(db):
 def test_a_comparison_tells_them_apart(db):
     earlier = db.load(framed(1))
     later = db.reprocess(pa.concat_tables([framed(1)[:47], framed(2)[47:]]))
-    assert earlier.compare(later).changed["prompt_event"].to_pylist() == [47, 48, 49]
+    with pytest.raises(corrow.InputError, match="renumbered"):
+        earlier.compare(later)
+    assert earlier.compare(later, trust_numbers=True).changed["prompt_event"].to_pylist() == [47, 48, 49]

@@ -142,9 +142,12 @@ def revert(options: Options) -> None:
 
 def vouch(options: Options) -> None:
     """Say that versions of runs number their events alike."""
+    from corrow.loading import owning_up
+
     db = connect(options)
-    for run in options.runs:
-        others = ", ".join(map(str, db.vouch(run, since=options.since, key=options.key)))
+    for done, run in enumerate(options.runs):
+        with owning_up(options.runs[:done], " had been vouched for"):
+            others = ", ".join(map(str, db.vouch(run, since=options.since, key=options.key)))
         print(f"run {run}: " + (f"still numbered otherwise: version {others}" if others else "one numbering"))
 
 

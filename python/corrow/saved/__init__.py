@@ -100,9 +100,11 @@ def read_origin(path: PathLike) -> Origin:
 
 def origin_of(rows: Any) -> Origin | None:
     """If they are a file or an Arrow table that names one."""
-    if isinstance(rows, str | Path):
-        return read_origin(rows) if Path(rows).is_file() and names_its_origin(rows) else None
-    text = (rows.schema.metadata or {}).get(ORIGIN_KEY.encode()) if isinstance(rows, pa.Table) else None
+    if isinstance(rows, str | os.PathLike):
+        path = Path(rows if Path(rows).is_file() else os.fspath(rows).rpartition(":")[0])  # FILE:TREE
+        return read_origin(path) if path.is_file() and names_its_origin(path) else None
+    is_arrow = isinstance(rows, pa.Table | pa.RecordBatch)
+    text = (rows.schema.metadata or {}).get(ORIGIN_KEY.encode()) if is_arrow else None
     return Origin.from_json(text) if text else None
 
 

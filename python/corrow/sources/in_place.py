@@ -12,6 +12,7 @@ from corrow.sources.source import ReadOptions
 
 _BYTES_AT_ONCE = 64 << 20  # Are read for checksums between two batches, which show the cluster progress.
 _RECORDS_AT_ONCE = 4096
+_OF_OWN_CRC = 0x2144DF1C  # The CRC-32 of any record that ends in its own.
 
 
 def is_in_place(schema: pa.Schema) -> bool:
@@ -26,7 +27,7 @@ def with_pointers(events: pa.RecordBatch, options: ReadOptions) -> Iterator[pa.R
         return
     columns = _checked(events, options)
     others = events.drop_columns([name for name in columns.schema.names if name in events.schema.names])
-    if "raw_crc32" in events.schema.names or not len(events):
+    if not len(events) or ("raw_crc32" in events.schema.names and _tell_apart(columns)):
         yield others.append_column("raw", pointers.packed(columns))
         return
     sizes = columns["raw_length"].fill_null(0).to_numpy()
@@ -35,12 +36,21 @@ def with_pointers(events: pa.RecordBatch, options: ReadOptions) -> Iterator[pa.R
     )
     firsts = np.flatnonzero(np.diff(shares, prepend=-1)).tolist()
     for first, end in zip(firsts, [*firsts[1:], len(events)], strict=True):
-        some = columns[first:end]
         assert options.roots is not None
-        some = some.drop_columns("raw_crc32").append_column(
-            "raw_crc32", raw_files.checksums(options.roots, some)
-        )
+        try:
+            some = raw_files.with_checksums(options.roots, columns[first:end])
+        except InputError as error:
+            if "raw_crc32" in events.schema.names:
+                error.args = (f"raw_crc32 does not tell these records apart, so they must be read: {error}",)
+            raise
         yield others[first:end].append_column("raw", pointers.packed(some))
+
+
+def _tell_apart(columns: pa.RecordBatch) -> bool:
+    """Whether the given CRC-32s can stand for the records. Two may be equal by chance, but not three."""
+    crcs, lengths = (columns[name].to_numpy().astype(np.uint64) for name in ("raw_crc32", "raw_length"))
+    both = np.sort((lengths << 32 | crcs)[lengths > 0])
+    return not ((crcs == _OF_OWN_CRC).any() or (both[2:] == both[:-2]).any())
 
 
 def _checked(events: pa.RecordBatch, options: ReadOptions) -> pa.RecordBatch:
@@ -62,6 +72,7 @@ def _checked(events: pa.RecordBatch, options: ReadOptions) -> pa.RecordBatch:
     if pointers.found(raw).any():
         raise InputError("a raw record starts with the mark of a pointer")
     columns = {"raw": raw, "raw_file": names, "raw_crc32": pa.nulls(len(events), pa.uint32())}
+    columns[pointers.DIGEST.name] = pa.nulls(len(events), pointers.DIGEST.type)
     numbers = {field: _numbers(field, events[field], names) for field in pointers.MOST if field in given}
     return pa.record_batch(columns | numbers)
 

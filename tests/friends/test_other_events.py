@@ -1,0 +1,141 @@
+"""Histories in which a number comes to mean another event, and what must not pass to that one."""
+
+import re
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from corrow import InputError
+
+from tests.ingest.test_own_checksums import sealed
+
+from .events import MS, START
+from .test_following import TIMES, copy_energy, each_its_own, followed, in_order
+
+
+def records(snapshot):
+    return [raw for batch in snapshot.search().fetch() for raw in batch["raw"].to_pylist()]
+
+
+def test_a_trimmed_version_agrees_with_both_its_continuations_and_they_do_not(db, mine):
+    first = db.load(in_order(TIMES, each_its_own))
+    early = copy_energy(mine, first)
+    trimmed = copy_energy(db._for_dataset(f"{db.dataset}.trimmed"), db.trim(1, START + 300 * MS))
+    latest = db.reprocess(in_order([*TIMES[:30], 501, 502], each_its_own))
+    for _ in "unvouched", "vouched":
+        assert followed(first, trimmed) == followed(latest, trimmed) == {*TIMES[:30]}
+        assert followed(latest, early) is None
+        with pytest.raises(InputError, match="renumbered"):
+            latest.fetch(first.search(prompt="event == 31"))
+        assert db.vouch(1, since=2) == [1]
+    assert [(entry["action"], entry["runs"]) for entry in db.log()].count(("vouch", [1])) == 1
+
+
+def test_vouch_owns_up_to_the_runs_before_a_wrong_one(db, cli):
+    db.load(in_order(TIMES))
+    assert "had been vouched for: 1" in cli("vouch", 1, 999, "--since", 1, status=1).stderr
+    cli("vouch", 999, 1, "--since", 1, status=2)
+
+
+@pytest.mark.parametrize("trust_numbers", [False, True])
+def test_a_new_number_gets_no_record_of_an_earlier_numbering(db, trust_numbers):
+    db.load(in_order(TIMES, each_its_own))
+    db.reprocess(in_order(TIMES[1:], each_its_own))
+    latest = db.reprocess(in_order([*TIMES[1:], 500]), trust_numbers=trust_numbers)
+    assert records(latest) == [*map(each_its_own, TIMES[1:]), None]
+
+
+def test_trust_does_not_give_a_new_event_the_record_of_a_dropped_one(db):
+    db.load(in_order(TIMES, each_its_own))
+    db.trim(1, START + 300 * MS)
+    with pytest.raises(InputError, match="'saved_time'.*number that was never used"):
+        db.reprocess(in_order([*TIMES[:30], 295]), trust_numbers=True, live=[[START, START + 400 * MS]])
+    latest = db.reprocess(in_order(TIMES, shift=7), set="saved_time = time - 7 ns", trust_numbers=True)
+    assert records(latest) == [*map(each_its_own, TIMES)]
+
+
+def frames(first, rows, header, **more):
+    """Numbers and times come from the row, so only the records show which frame is which."""
+    row = np.arange(rows)
+    raw = [header(each) + sealed(b"%07d" % (first + each)) for each in row]
+    return pa.table({"run": 0 * row + 1, "event": row, "time": START + row * MS, "raw": raw} | more)
+
+
+@pytest.mark.parametrize("header", [lambda row: b"", lambda row: b"%07d" % row], ids=["bare", "numbered"])
+@pytest.mark.parametrize("more", [{}, {"fit": range(50)}], ids=["same columns", "another column"])
+def test_records_that_end_in_their_own_crc_tell_events_apart(db, mine, header, more):
+    friend = mine.add_columns({"run": [1], "event": [5], "psd": [1]}, of=db.load(frames(1, 50, header)))
+    assert (
+        db.reprocess(frames(1, 50, header, other=range(50))).count(prompt="psd == 1", friends=[friend]) == 1
+    )
+    db.revert(1, 1)
+    assert db.reprocess(frames(0, 50, header, **more), dry_run=True)["runs"][0]["changes"]["renumbered"]
+    with pytest.raises(InputError, match="renumbered"):
+        db.reprocess(frames(0, 50, header, **more)).count(friends=[friend])
+
+
+def tied(modules, **more):
+    row = np.arange(len(modules))
+    return {
+        "run": 0 * row + 1,
+        "event": row,
+        "time": START + row // 2,
+        "place": row % 2,
+        "module": modules,
+    } | more
+
+
+@pytest.mark.parametrize("key", ["place", "event"])
+@pytest.mark.parametrize(
+    "modules", [[2, 1, 1, 2], [1, 2, 2], [2, 1, 7, 2]], ids=["traded", "lost", "beside a correction"]
+)
+def test_a_key_from_the_order_of_the_rows_is_refused_when_another_column_shows_it(db, mine, key, modules):
+    first = db.load(tied([1, 2, 1, 2], energy=[0.0, 1, 2, 3], raw=[b"0", b"1", b"2", b"3"]))
+    friend, later = copy_energy(mine, first), tied(modules, energy=np.arange(len(modules)) + 0.5)
+    with pytest.raises(InputError, match="traded their values of 'module'"):
+        db.reprocess(later, key=key)
+    assert followed(db.reprocess(later, key=key, trust_numbers=True), friend) is None
+    assert db.vouch(1, key=key) == [1]
+
+
+def test_a_column_that_is_fitted_anew_says_nothing_of_the_key(db):
+    modules, rng = [1, 2] * 200, np.random.default_rng(0)
+    db.load(tied(modules, is_good=rng.random(400) < 0.5), key="module")
+    changes = db.reprocess(tied(modules, is_good=rng.random(400) < 0.5), dry_run=True)["runs"][0]["changes"]
+    assert not changes["renumbered"]
+
+
+@pytest.fixture
+def scores(db, tmp_path):
+    """Of the first version. The second has lost its first event, and is numbered afresh."""
+    first = db.load(in_order(TIMES, each_its_own))
+    first.search(prompt="50 <= energy < 80").save_records(tmp_path / "records.parquet")
+    db.reprocess(in_order(TIMES[1:], each_its_own))
+    table = pq.read_table(tmp_path / "records.parquet").drop_columns("raw")
+    return first, table.append_column("copy", [[50.0, 60, 70]])
+
+
+def test_scores_that_name_their_snapshot_are_added_only_to_its_numbering(db, mine, scores, tmp_path):
+    first, table = scores
+    pq.write_table(table.drop_columns("time"), path := tmp_path / "scores.parquet")
+    for source in table.drop_columns("time"), path, [path], table.drop_columns("time").to_batches():
+        for of in db.dataset, db.snapshot():
+            with pytest.raises(InputError, match=f"Add to '{db.dataset}@{first.id}'"):
+                mine.add_columns(source, of=of)
+    assert followed(first, mine.add_columns(path, of=f"{db.dataset}@{first.id}")) == {50, 60, 70}
+
+
+def test_scores_with_the_times_of_other_events_are_refused(db, mine, scores):
+    for of in db.dataset, db.snapshot():
+        with pytest.raises(InputError, match="other events"):
+            mine.add_columns(scores[1].to_pandas(), of=of, skip=["time"])
+
+
+@pytest.mark.parametrize("steps", [[], ["event = event"]])
+def test_bare_scores_need_their_snapshot_once_their_run_has_been_renumbered(db, mine, scores, steps):
+    bare = {"run": [1], "event": [4], "copy": [50.0]}
+    with pytest.raises(InputError, match="renumbered") as refusal:
+        mine.add_columns(bare, of=db.dataset, set=steps)
+    friend = mine.add_columns(bare, of=re.search("of='(.*)'", str(refusal.value))[1], set=steps)
+    assert followed(db.snapshot(), friend) == {50}
