@@ -1,5 +1,7 @@
 #include "load/inheritance.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <cmath>
 #include <ranges>
@@ -46,6 +48,7 @@ pb::Numbering Inherited::numbering() const {
   if (is_whole && !mismatch && !tie && !traded && !(gains && loses)) numbering.set_same_as(write);
   numbering.set_gains(gains);
   numbering.set_is_final(true);
+  numbering.set_stirs_times(stirs_times);
   numbering.set_times_mislead(times_mislead || !is_whole);
   return numbering;
 }
@@ -68,6 +71,7 @@ struct Inheritance::Found {
   void tally(Inherited& all, const Table& events, std::span<const Nanos> claimed) const {
     for (const auto [row, number, now, time] :
          std::views::zip(rows, numbers_of(events), times_of(events), claimed)) {
+      all.stirs_times |= time != now;
       if (!row.is_found()) {
         ++all.unknown_events;
         const Nanos place = std::min(time, INT64_MAX - 1);
@@ -222,6 +226,12 @@ void Inheritance::look_for_rivals(size_t index, const Table& events, const Found
       after_set_ && !after_set_->mismatch && std::ranges::equal(found.rows, times, [](auto& row, Nanos time) {
         return !row.is_found() || row.stored == time;
       });
+  // A user's trust extends to the order of ties that come back together, but not to a lone twin's number.
+  absl::flat_hash_set<Nanos> kept_times;
+  for (const Found::Row& own : found.rows)
+    if (versions_[index].role == Ancestor::Role::kEarlier && own.is_found() &&
+        versions_[own.version].role == Ancestor::Role::kCurrent)
+      kept_times.insert(stated[&own - found.rows.data()]);
   std::vector<Claim> all, reviving;
   for (uint32_t row = 0; row < events.rows; ++row) {
     const Found::Row& own = found.rows[row];
@@ -229,13 +239,18 @@ void Inheritance::look_for_rivals(size_t index, const Table& events, const Found
     const bool is_new = !own.is_found() && !found.prints.empty() && found.prints[row] != 0;
     const Claim::Record record = own.print != 0 ? kAsSaved : is_new ? kOfNewEvent : kSaysNothing;
     const uint64_t print = is_new ? found.prints[row] : own.print;
-    std::vector<Claim>& claims = own.revives_record ? reviving : all;
+    const bool is_beyond_trust =
+        own.revives_record &&
+        (versions_[index].role == Ancestor::Role::kOfOtherNumbering || kept_times.contains(stated[row]));
+    std::vector<Claim>& claims = is_beyond_trust ? reviving : all;
     claims.push_back({stated[row], row, record, own.stored == stated[row], print});
     if (fits_after_set && times[row] != stated[row])
       claims.push_back({times[row], row, record, own.is_found(), print});
   }
   const Sequence& segments = versions_[index].segments;
+  const uint64_t before = rivals_.at_saved_times;
   find_rivals(reader_, segments, rule_.key, events, std::move(all), rivals_, rule_.step);
+  if (index == 0) at_saved_times_ += rivals_.at_saved_times - before;
   find_rivals(reader_, segments, rule_.key, events, std::move(reviving), dropped_rivals_, rule_.step);
 }
 
@@ -282,6 +297,9 @@ Inherited Inheritance::result() const {
   result.dropped_tie = dropped_rivals_.first;
   result.tie = rivals_.first ? rivals_.first : result.dropped_tie;
   result.times_mislead |= rivals_.shares_a_time || dropped_rivals_.shares_a_time;
+  // Times that are neither all among the saved ones, nor have all of those, may have been shifted.
+  result.stirs_times |= at_saved_times_ < std::min(rows_, rows_in(versions_[0])) ||
+                        (rivals_.has_ties && (result.gains || result.loses || result.mismatch));
   for (const auto& [column, changed] : changed_)
     if (const Trades& trades = rivals_.trades.at(column); 2 * trades.events > changed)
       result.traded = {column, trades};

@@ -39,7 +39,8 @@ struct Inherited {
   // Most of the values of this column that have changed are those of another event of the same time.
   std::optional<std::pair<std::string, Trades>> traded;
   bool has_other_record = false;  // Some event has brought another record than its number had.
-  bool times_mislead = false;     // As in a pb::Numbering.
+  bool times_mislead = false;     // These two as in a pb::Numbering.
+  bool stirs_times = false;
   // At least so many events have one now, and a null in the upload's `raw`. Nullopt if that is out of reach.
   std::optional<uint64_t> dropped_records = 0;
 
@@ -93,9 +94,10 @@ class Inheritance {
   const Rule rule_;
   bool is_out_of_reach_ = false;
   uint64_t rows_ = 0;
-  uint64_t shared_ = 0;  // Those that the first version has.
-  uint64_t nulls_ = 0;   // Those that came with a null `raw`.
-  uint64_t prints_ = 0;  // A sum over the others' records.
+  uint64_t shared_ = 0;          // Those that the first version has.
+  uint64_t at_saved_times_ = 0;  // Those at a time that the first version has.
+  uint64_t nulls_ = 0;           // Those that came with a null `raw`.
+  uint64_t prints_ = 0;          // A sum over the others' records.
   Nanos last_claim_ = kNoWatermark;
   Rivals rivals_;
   Rivals dropped_rivals_;

@@ -55,7 +55,8 @@ struct Contest {
   };
   const Table& events;
   const Table& stored;
-  std::vector<Group> groups;  // One for each time.
+  uint64_t at_saved_times = 0;  // Claims, contested or not.
+  std::vector<Group> groups;    // One for each time.
   std::vector<Claim> claims;
   std::vector<uint32_t> rows;  // Of the claims.
   std::vector<uint32_t> stored_rows;
@@ -71,6 +72,7 @@ Contest::Contest(const Table& its_events, std::span<const Claim> all, const Tabl
     while (end < stored.rows && times[end] == time) ++end;
     const auto from = std::find_if(claim, all.end(), [&](Claim each) { return each.time >= time; });
     claim = std::find_if(from, all.end(), [&](Claim each) { return each.time > time; });
+    at_saved_times += claim - from;
     if (from == claim ||
         (from + 1 == claim && first + 1 == end && numbers_of(events)[from->row] == numbers_of(stored)[first]))
       continue;
@@ -183,6 +185,8 @@ void find_rivals(ObjectReader& reader, std::span<const SegmentInfo> version, con
       const Table stored = read_rows_in_bulk(reader, segment, first, std::min(rows, end - first));
       Contest contest(events, within, stored);
       rivals.shares_a_time |= std::ranges::any_of(contest.claims, &Claim::is_met);
+      rivals.has_ties |= std::max(contest.claims.size(), contest.stored_rows.size()) > contest.groups.size();
+      rivals.at_saved_times += contest.at_saved_times;
       if (rivals.first || contest.groups.empty()) continue;
       if (std::ranges::any_of(contest.claims,
                               [](const Claim& own) { return own.record != Claim::Record::kSaysNothing; }))

@@ -52,7 +52,9 @@ struct Trades {
 
 struct Rivals {
   std::optional<Tie> first;
-  bool shares_a_time = false;  // A claim that is met does so with another event, whatever their keys.
+  bool shares_a_time = false;   // A claim that is met does so with another event, whatever their keys.
+  bool has_ties = false;        // Some claimed time has several saved events, or several claims.
+  uint64_t at_saved_times = 0;  // Claims of a time that has an event.
   std::map<std::string, Trades> trades;  // By column. Only those that are here already are looked at.
 };
 

@@ -138,13 +138,19 @@ std::set<std::set<uint64_t>> Numberings::groups() const {
   return groups;
 }
 
+// Each version was compared only with the one before. That speaks for versions further apart only if no other
+// step has stirred the times.
 bool Numberings::times_mislead() const {
+  std::set<uint64_t> parting, stirring;
+  for (const Version& each : versions_ | std::views::drop(1)) {
+    if (each.compared.stirs_times()) stirring.insert(each.id.write);
+    // Whether it has parted from a version that the one before it agreed with.
+    if (each.replaced != 0 && std::ranges::includes(alike(each.id.write), alike(each.replaced))) continue;
+    if (each.replaced == 0 || !each.is_settled || each.compared.times_mislead()) return true;
+    parting.insert(each.id.write);
+  }
   return is_renumbered_elsewhere_ ||
-         std::ranges::any_of(versions_ | std::views::drop(1), [&](const Version& each) {
-           if (each.replaced != 0 && each.is_settled && !each.compared.times_mislead()) return false;
-           // Whether it has parted from a version that the one before it agreed with.
-           return each.replaced == 0 || !std::ranges::includes(alike(each.id.write), alike(each.replaced));
-         });
+         (!parting.empty() && !stirring.empty() && (parting.size() > 1 || parting != stirring));
 }
 
 std::string Numberings::how_to_vouch(const std::string& dataset, uint64_t one, uint64_t other) const {

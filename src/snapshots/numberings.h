@@ -61,7 +61,7 @@ class Numberings {
 
   // Whether the run is a copy, and has had numberings at its origin that it may lack here.
   bool is_renumbered_elsewhere() const { return is_renumbered_elsewhere_; }
-  // Whether a number and a time may mean one event in one version, and another in the next.
+  // Whether a number and a time may mean one event in one version, and another in another.
   bool times_mislead() const;
   // Tells the owner how to make the two agree, if that is possible.
   std::string how_to_vouch(const std::string& dataset, uint64_t one, uint64_t other) const;

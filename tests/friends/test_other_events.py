@@ -139,3 +139,41 @@ def test_bare_scores_need_their_snapshot_once_their_run_has_been_renumbered(db, 
         mine.add_columns(bare, of=db.dataset, set=steps)
     friend = mine.add_columns(bare, of=re.search("of='(.*)'", str(refusal.value))[1], set=steps)
     assert followed(db.snapshot(), friend) == {50}
+
+
+def twins(numbers, modules):
+    return {"run": [1] * len(numbers), "event": numbers, "time": [START] * len(numbers), "module": modules}
+
+
+@pytest.mark.parametrize(
+    "versions",
+    [
+        [in_order(TIMES), in_order(TIMES[1:]), in_order(TIMES[1:], shift=-10 * MS)],
+        [
+            in_order(TIMES),
+            in_order(TIMES[1:]),
+            in_order(TIMES[1:], shift=-10 * MS, saved_time=START + MS * np.array(TIMES[1:])),
+        ],
+        [twins([0, 1], [1, 2]), twins([10, 11], [1, 2]), twins([0, 1], [2, 1])],
+        [twins([0, 1], [1, 2]), twins([1], [2]), twins([0], [2])],
+    ],
+    ids=[
+        "slipped and shifted",
+        "slipped and corrected",
+        "traded by way of other numbers",
+        "a twin lost first",
+    ],
+)
+def test_times_do_not_speak_for_a_table_if_two_steps_have_led_back_to_its_numbers(db, versions):
+    frame = db.load(versions[0]).search(prompt="event == 0").to_pandas()
+    for version in versions[1:]:
+        db.reprocess(version, key="module" if isinstance(version, dict) else [], trust_numbers=True)
+    with pytest.raises(InputError, match="other events"):
+        db.snapshot().search(events=frame)
+
+
+def test_times_speak_for_a_table_after_any_steps_that_only_drop_and_renumber_lone_events(db):
+    db.load(in_order(TIMES))
+    db.reprocess(in_order(TIMES[1:]), trust_numbers=True)
+    latest = db.reprocess(in_order(TIMES[2:]), trust_numbers=True)
+    assert latest.count(events=latest.search(prompt="energy == 50").to_pandas()) == 1

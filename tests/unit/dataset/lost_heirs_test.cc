@@ -116,6 +116,12 @@ TEST(LostHeir, HandsOnNoRecordToAnEventThatHadTakenADroppedOnesNumber) {
   write_off(site, index_of(site));
   EXPECT_THAT([&] { site[0].reprocess(make_run(1, 120, 30), {{"trust_numbers", true}}, false); },
               Fails(Fault::kConflict, "include 'raw'"));
+
+  site[0].reprocess(make_run(1, 120, 40), {{"set", {"saved_time = where(event < 110, time, time + 1 s)"}}},
+                    false);
+  Events expected = make_run(1, 120, 40);
+  for (Event& event : expected | std::views::drop(110)) event.raw.reset();
+  EXPECT_EQ(site[0].read(), expected);
 }
 
 }  // namespace
