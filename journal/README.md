@@ -117,6 +117,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 - [future-times](decisions/future-times.md): times in the future, and `trim`.
 - [rounding](decisions/rounding.md): a load rounds only with consent.
 - [which-event-is-which](decisions/which-event-is-which.md): an event is its run, number, saved time and key.
+- [sets-of-numberings](decisions/sets-of-numberings.md): when two versions agree, how records are told apart, and what no rule can show.
 - [saved-time](decisions/saved-time.md): the same rule without a key. **Partly superseded** by [which-event-is-which](decisions/which-event-is-which.md).
 - [same-events](decisions/same-events.md): guessing whether a reprocessing has the same events. **Superseded** by [saved-time](decisions/saved-time.md).
 - [deleting](decisions/deleting.md): deleting, expiring, owners and quotas.

@@ -229,7 +229,7 @@ void Inheritance::look_for_rivals(size_t index, const Table& events, const Found
   // A user's trust extends to the order of ties that come back together, but not to a lone twin's number.
   absl::flat_hash_set<Nanos> kept_times;
   for (const Found::Row& own : found.rows)
-    if (versions_[index].role == Ancestor::Role::kEarlier && own.is_found() &&
+    if (versions_[index].role != Ancestor::Role::kCurrent && own.is_found() &&
         versions_[own.version].role == Ancestor::Role::kCurrent)
       kept_times.insert(stated[&own - found.rows.data()]);
   std::vector<Claim> all, reviving;
@@ -239,9 +239,7 @@ void Inheritance::look_for_rivals(size_t index, const Table& events, const Found
     const bool is_new = !own.is_found() && !found.prints.empty() && found.prints[row] != 0;
     const Claim::Record record = own.print != 0 ? kAsSaved : is_new ? kOfNewEvent : kSaysNothing;
     const uint64_t print = is_new ? found.prints[row] : own.print;
-    const bool is_beyond_trust =
-        own.revives_record &&
-        (versions_[index].role == Ancestor::Role::kOfOtherNumbering || kept_times.contains(stated[row]));
+    const bool is_beyond_trust = own.revives_record && kept_times.contains(stated[row]);
     std::vector<Claim>& claims = is_beyond_trust ? reviving : all;
     claims.push_back({stated[row], row, record, own.stored == stated[row], print});
     if (fits_after_set && times[row] != stated[row])

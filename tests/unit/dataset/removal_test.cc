@@ -98,7 +98,7 @@ TEST(Removal, AReprocessingStartsAgainIfAVersionThatItInheritedFromExpires) {
     expire_all(site[0]);
     await_freeing(site);
   });
-  EXPECT_THAT([&] { site[1].reprocess(make_run(1, 120, 5), {{"key", {"event"}}}, false); },
+  EXPECT_THAT([&] { site[1].reprocess(make_run(1, 120, 5), {}, false); },
               Fails(Fault::kRetry, "expired during"));
   EXPECT_EQ(site[1].read(), with_other_records(make_run(1, 100)));
 }
