@@ -108,7 +108,8 @@ void Inheritance::fill_addresses(Table& events, const Table& saved) {
     prints_ += sum_of(found.prints);
   }
   addresses_of(events);  // Adding that column may move the others' values.
-  if (std::exchange(rows_, rows_ + events.rows) == 0 && rule_.is_measured && !rule_.key.empty()) {
+  if (std::exchange(rows_, rows_ + events.rows) == 0 && rule_.is_measured &&
+      may_count_rows(rule_.key, events)) {
     for (const Field& field : events.schema()) {
       if (!std::ranges::contains(kNeverMeasured, field.name) &&
           !std::ranges::contains(rule_.key, field.name) && rule_.is_measured(field.name))

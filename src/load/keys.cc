@@ -149,6 +149,21 @@ void check_key(const Key& key, const Schema& schema) {
   }
 }
 
+bool may_count_rows(const Key& key, const Table& events) {
+  const auto has_fraction = [&](const std::string& name) {
+    const Column* column = events.find(name);
+    return column != nullptr && visit_type(column->field.type, [&]<class T>(T) {
+             if constexpr (std::floating_point<T>) {
+               return std::ranges::any_of(column->values<T>(),
+                                          [](T value) { return value > std::floor(value); });
+             } else {
+               return false;
+             }
+           });
+  };
+  return !key.empty() && std::ranges::none_of(key, has_fraction);
+}
+
 uint64_t print_if_lost(const Address& address) {
   return address.volume == 0 ? 0 : mix((uint64_t{address.length} << 32) | address.checksum) | 1;
 }

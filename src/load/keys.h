@@ -14,6 +14,9 @@ using Key = std::vector<std::string>;
 // Throws kInput unless events of this schema have all of its columns.
 void check_key(const Key& key, const Schema& schema);
 
+// Whether these events have only whole numbers in the key, as in one that counts rows.
+bool may_count_rows(const Key& key, const Table& events);
+
 std::vector<Address> addresses_in(const Table& events, std::span<const uint32_t> rows);
 
 // The prints of these stored records. One that is written off is known only by its length and checksum.

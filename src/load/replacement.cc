@@ -61,10 +61,9 @@ std::string explain(const Tie& tie, Inherited::From from) {
 
 std::string explain(const std::string& column, const Trades& trades) {
   return std::format(
-      "events of one time have traded their values of '{0}', as event {1} at {2} has, and kept their key. A "
-      "key "
-      "that was made from the rows' order does that. If '{0}' is the detector's, name it in the 'key' "
-      "(--key)",
+      "events of one time have traded their values of '{0}', as event {1} at {2} has, and kept their key. "
+      "A key that was made from the rows' order does that. If '{0}' is the detector's, name it in the "
+      "'key' (--key). If it only follows the rows, leave it out",
       column, trades.first.event, trades.first.time);
 }
 

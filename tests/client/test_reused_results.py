@@ -207,7 +207,7 @@ def test_tied_events_with_a_key_are_picked_after_a_new_fit(db):
         return bare_run([0, 3, 3, 7], module=[1, 1, 2, 1], fit=fit)
 
     result = db.load(version([1, 2, 3, 4]), key="module").search(prompt="module == 2")
-    later = db.reprocess(version([1, 3, 2, 4]))
+    later = db.reprocess(version([2, 4, 3, 5]))
     for table in result, result.to_pandas(), {"run": [1], "event": [2]}:
         assert later.search(events=table).table["prompt_module"].to_pylist() == [2]
 

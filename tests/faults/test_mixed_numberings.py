@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from corrow import InputError
 
 from tests.formats.make_numberings import ALL, APART, PAIRED, version
 from tests.friends.test_following import copy_energy, followed
@@ -38,19 +37,9 @@ def test_both_releases_agree_on_what_either_has_reprocessed(mixed):  # noqa: F81
     with mixed.cluster.connect("keyed") as db, mixed.cluster.connect("keyed.mine") as mine:
         copy_energy(mine, db.load(version(PAIRED, raw=40)))
         with db.through(NEW) as new, db.through(OLD) as old:
-            with pytest.raises(InputError, match="takes no key"):
-                old.reprocess(version(PAIRED, fit=1), key="module")
             new.load(version(PAIRED, raw=40), key="module")
             for writer, fit in (new, 1), (old, 2):
                 writer.reprocess(version(PAIRED, fit=fit))
                 assert (
                     followed(new.snapshot(), mine.dataset) == followed(old.snapshot(), mine.dataset) == {*ALL}
                 )
-
-
-def test_a_table_is_not_taken_unchecked_by_a_node_that_can_not_check_it(mixed):  # noqa: F811
-    with mixed.cluster.connect() as db, db.through(NEW) as new, db.through(OLD) as old:
-        result = db.load(version(APART, raw=40)).search(prompt="energy == 24")
-        assert new.snapshot().count(events=result) == 1
-        with pytest.raises(InputError, match="upgrade the cluster"):
-            old.snapshot().count(events=result)

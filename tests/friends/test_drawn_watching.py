@@ -50,7 +50,7 @@ def test_a_watch_adds_up_to_the_final_search(db, mine, seed):
         own = runs[run - 1]
         own |= {event: rng.random() for event in rng.sample(range(ROWS), more)}
         if own:
-            mine.add_columns(scores(run, own, psd=[*own.values()]), of=db.dataset, replace=True)
+            mine.add_columns(scores(run, own, psd=[*own.values()]), of=db.snapshot(), replace=True)
 
     def renumber():
         if behind := [run["run"] for run in db.runs() if run["end"] + 2 * MS < watch.since]:

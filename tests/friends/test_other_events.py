@@ -49,7 +49,7 @@ def test_a_new_number_gets_no_record_of_an_earlier_numbering(db, trust_numbers):
 def test_trust_does_not_give_a_new_event_the_record_of_a_dropped_one(db):
     db.load(in_order(TIMES, each_its_own))
     db.trim(1, START + 300 * MS)
-    with pytest.raises(InputError, match="'saved_time'.*number that was never used"):
+    with pytest.raises(InputError, match=r"'saved_time'.*number that was never used"):
         db.reprocess(in_order([*TIMES[:30], 295]), trust_numbers=True, live=[[START, START + 400 * MS]])
     latest = db.reprocess(in_order(TIMES, shift=7), set="saved_time = time - 7 ns", trust_numbers=True)
     assert records(latest) == [*map(each_its_own, TIMES)]

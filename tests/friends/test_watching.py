@@ -228,7 +228,7 @@ def test_a_watch_goes_on_from_a_search_whose_own_snapshot_has_expired(db, mine, 
 @pytest.mark.parametrize("deed", ["correct", "revert", "delete"])
 def test_an_expiry_hides_no_change_of_what_a_search_gave(db, mine, searched, deed):
     if deed == "correct":
-        mine.add_columns(scores(1, [1], psd=0.0), of=db.dataset, replace=True)
+        mine.add_columns(scores(1, [1], psd=0.0), of=db.snapshot(), replace=True)
     elif deed == "revert":
         mine.revert(1, 1)
     else:
@@ -308,7 +308,7 @@ def test_pairs_in_a_run_that_a_friend_does_not_fit_come_once_it_does(db, mine, w
     if cure == "revert":
         db.revert(2, 1)
     else:
-        mine.add_columns(scores(2, [0, 10, 20], psd=1.0), of=db.dataset, replace=True)
+        mine.add_columns(scores(2, [0, 10, 20], psd=1.0), of=db.snapshot(), replace=True)
     if resumes:
         with pytest.warns(UserWarning, match="are void"):
             pairs = runs_and_prompts(next(resumed(db, mine, watch)))
