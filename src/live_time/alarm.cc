@@ -270,7 +270,11 @@ void require_events_in_odd_cells(const Plan& plan, const Detector& detector, con
           (open(need.cut, times).empty() && (need.member || !times_open(plan, need.cut, times).empty())))
         continue;
       if (!unneeded) unneeded = times_unneeded(plan, detector, pairs, need);
-      for (const Interval& each : times_without(own, unneeded->of(part))) doubts.push_back({part, each});
+      // At a cell's edge a probe has one member on each side. Only a pair could show that such a probe
+      // passes.
+      const Nanos edge = expr::can_pass(need.watched) ? 0 : plan.request.probes.dt.low;
+      for (const Interval& each : times_without(own, unneeded->of(part)))
+        if (each.end - each.start > edge) doubts.push_back({part, each});
     }
     doubts = that_matter(std::move(doubts), need, pairs);
     const Hearing seen = take_census(

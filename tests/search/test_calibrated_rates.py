@@ -68,6 +68,12 @@ LIVE_SECONDS = {
     ),
     "a map of NaN": (by_time_and_radius([NAN, NAN]) | {"efficiency": ["k"]}, 150),
     "a map of 0": (by_time_and_radius([0, 0]) | {"efficiency": ["k"]}, 150),
+    "a sum of both members": (
+        PLAIN
+        | by_run(1, 0)
+        | {"where": "prompt.e + delayed.e > 5", "window": ["1 us", "1 ms"], "efficiency": ["k"]},
+        100,
+    ),
     "two clauses": (DIVIDED | {"prompt": "e > 3 and e < 12"}, 100),
     "two cuts": (DIVIDED | {"prompt": "e > 3", "where": "prompt.e < 12"}, 100),
 }
