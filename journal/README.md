@@ -64,6 +64,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 
 ### The search language
 
+- [two-readings](decisions/two-readings.md): a text with two readings is refused.
 - [expressions](decisions/expressions.md): evaluating cuts exactly.
 - [same-bits](decisions/same-bits.md): the same bits on every machine.
 - [quantities](decisions/quantities.md): quantities, tables, multiplicities and sums.

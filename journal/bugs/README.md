@@ -47,6 +47,16 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Searches
 
+- [`pick = "closest"` ranked times as floats](b38-closest-rounds.md)
+- [More large integers became floats](large-integers-as-floats.md)
+- [A start of 0 left out negative times](b39-open-start.md)
+- [Narrow bins of time filled unevenly](b40-uneven-bins.md)
+- [A resumed search reported too few entries](b41-resumed-entries.md)
+- [`!` negated all that followed](negation-takes-too-much.md)
+- [A range in a list, and a mask beside a bool, were taken](range-and-bool-slips.md)
+- [`why` refused arithmetic on a near's columns](b48-why-with-sums.md)
+- [A run without members needed their columns](b49-columns-outside-scopes.md)
+
 ### The client
 
 - [A watch lost a late pair in an outage](b42-watch-loses-late-pairs.md)

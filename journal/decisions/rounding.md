@@ -37,5 +37,5 @@ but for a decimal that is 10^-21 ns off, which 113 bits can't hold.
 
 Of 450 pairs of steps from another grammar, 229 were accepted, and three differed from fractions. One only added floats. In two, `%` took a large fraction after its rounding: `big * 0.5 % 1000` gave 728 for 781.5, as in 0.8.0.
 A refusal would have hit `big * 1.0`, which is the way to accept a rounding. Exact remainders everywhere would change the last bits of stored columns, and so make a repeated load a conflict.
-So the remainder is exact in the rows whose fraction is beyond 2^53. A comparison still sees such a fraction as a cut does.
+So the remainder is exact in the rows whose fraction is beyond 2^53. Since 0.10.0 a comparison of exact fractions is exact too.
 Even bins have NumPy's edges, by design. So 30 bins of `dt / 1 us` up to 0.05 have an edge just above 0.015, and agree with a cut at that edge, not with one at 0.015.

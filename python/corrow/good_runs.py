@@ -47,7 +47,9 @@ class GoodRunLists:
             both: Json = {}
             for each in lists["good_runs"]:
                 both = _within(both, each.runs, each.run_names, each.times)
-            restricted["delayed_scope"] = both | ({"times": packed(both["times"])} if "times" in both else {})
+            if "times" in both:
+                both["times"] = packed(times.intervals(both["times"], "times"))
+            restricted["delayed_scope"] = both
         return restricted
 
     def kept(self, search: Json, restricted: Json) -> Json:
@@ -141,7 +143,7 @@ def narrowed(
     search: Json, runs: Sequence[str] | None, intervals: Any, good_runs: Sequence[str] | None
 ) -> Json:
     """`search` within these runs, times and lists, where given, as well as within its own scope."""
-    within = intervals and times.intervals(intervals, "times")
+    within = intervals and times.scope(intervals, "times")
     if runs:
         listed = dict.fromkeys(map(str, _names(run_spans(runs, "runs"), runs)))
         search = search | {"prompt_good_runs": [*_each_list(search.get("prompt_good_runs")), listed]}
@@ -162,9 +164,9 @@ def _within(
     elif run_names is not None:
         search["runs"] = list(run_names)
     if spans is not None and search.get("times") is not None:
-        search["times"] = common_times(times.intervals(search["times"], "times"), spans)
-    elif spans is not None:
-        search["times"] = list(spans)
+        spans = common_times(times.scope(search["times"], "times"), spans)
+    if spans is not None:
+        search["times"] = times.as_scope(spans)
     return search
 
 

@@ -41,12 +41,12 @@ def to_table(found: Json) -> pa.Table:
         else ([group["of"]], [*zip(group["values"])])
         for group in found.get("groups", ())
     ]
-    along += [
-        ([f"{name}_low", f"{name}_high"], [*pairwise([-inf, *map(float, axis["edges"]), inf])])
-        for name, axis in zip("xyzw", found["axes"], strict=False)
-    ]
+    kinds = [pa.int64()] * len(along)
+    for name, axis in zip("xyzw", found["axes"], strict=False):
+        kind, ends = _ends_of_bins(axis)
+        kinds.append(kind)
+        along.append(([f"{name}_low", f"{name}_high"], [*pairwise(ends)]))
     sizes = [len(values) for _, values in along]
-    kinds = [pa.int64()] * len(found.get("groups", ())) + [pa.float64()] * len(found["axes"])
     columns = [
         (name, _along(axis, sizes, pa.array([each[part] for each in values], kinds[axis])))
         for axis, (names, values) in enumerate(along)
@@ -61,6 +61,19 @@ def to_table(found: Json) -> pa.Table:
             f"by: a histogram's table has a column `{taken[0]}` of its own. Use `histogram`, which gives axes"
         )
     return pa.table(dict(columns))
+
+
+def _ends_of_bins(axis: Json) -> tuple[pa.DataType, list[Any]]:
+    """Floats, unless those would round an edge. Then integers, whose flow bins end where their type does."""
+    edges = axis["edges"]
+    if all(float(edge) == edge for edge in edges):
+        return pa.float64(), [-inf, *map(float, edges), inf]
+    for kind, least, most in (pa.int64(), -(2**63), 2**63 - 1), (pa.uint64(), 0, 2**64 - 1):
+        if all(int(edge) == edge and least <= edge <= most for edge in edges):
+            return kind, [least, *map(int, edges), most]
+    raise InputError(
+        f"a float would round the edges of `{axis['of']}` in a table. Make them all whole numbers of 64 bits"
+    )
 
 
 def _along(axis: int, sizes: list[int], values: pa.Array) -> pa.Array:

@@ -13,6 +13,7 @@ from corrow.fetch import ADDRESS, same_records
 from corrow.members import Members, Reach
 from corrow.query import Query
 from corrow.saved import no_rows
+from corrow.times import as_scope
 from corrow.wire import Json
 
 EVENTS = event_numbers.SCHEMA.append(pa.field("time", pa.int64())).append(pa.field("address", ADDRESS))
@@ -197,7 +198,8 @@ class Lookup:
 
     def _within(self, windows: NDArray[np.int64]) -> pa.Table:
         starts = range(0, len(windows), _WINDOWS_PER_SEARCH)
-        return self._found({"times": windows[start : start + _WINDOWS_PER_SEARCH]} for start in starts)
+        some = (windows[start : start + _WINDOWS_PER_SEARCH].tolist() for start in starts)
+        return self._found({"times": as_scope(each)} for each in some)
 
     def _found(self, scopes: Iterable[Json]) -> pa.Table:
         columns = {"columns": [f"prompt_{name}" for name in EVENTS.names]}

@@ -32,6 +32,8 @@ def messages(gateways: Gateways, request: Json) -> Generator[Message, None, None
     request, place = dict(request), _Place()
     with closing(_stream(gateways, request)) as stream:
         for batch, metadata in stream:
+            if metadata["resumed"] and "entries" in metadata.get("report", ()):
+                metadata["report"]["entries"] = _entries(gateways, request)
             yield batch, metadata
             if "end" not in metadata or metadata.get("done") or len(gateways) == 1:
                 continue
@@ -45,6 +47,12 @@ def messages(gateways: Gateways, request: Json) -> Generator[Message, None, None
     with closing(_in_parts(gateways, request, place, end)) as rest:
         for batch, metadata in rest:  # A part knows only its own progress.
             yield batch, metadata | {"progress": before + (1 - before) * (place.row - start) / (end - start)}
+
+
+def _entries(gateways: Gateways, request: Json) -> int:
+    """Of the whole search. A request counts them from its cursor only."""
+    explain = {key: value for key, value in request.items() if key != "until"} | {"output": "explain"}
+    return int(list(_stream(gateways, explain))[-1][1]["report"]["entries"])
 
 
 def _shows_work(message: Message) -> bool:
@@ -61,7 +69,7 @@ def _stream(gateways: Gateways, request: Json, first: Node | None = None) -> Gen
     slow_ones: list[Node] = []
 
     def resume() -> Work[Message]:
-        ticket = encode(request)
+        ticket, starts_later = encode(request), "cursor" in request
 
         def work(call: Call) -> Generator[Message, None, None]:
             for batch, metadata in call.download(ticket, threads=first is None):
@@ -69,7 +77,7 @@ def _stream(gateways: Gateways, request: Json, first: Node | None = None) -> Gen
                     slow_ones.append(call.node)
                     call.cancel()
                     raise RetryableError(f"{call.node.address} is slow")
-                yield batch, metadata
+                yield batch, metadata | {"resumed": starts_later}
                 if metadata.get("done"):
                     return
             raise RetryableError(f"{call.node.address} ended the search before it was done")
@@ -178,16 +186,14 @@ def _in_parts(gateways: Gateways, request: Json, place: _Place, end: int) -> Gen
         while parts:
             parts.pop().cancel()
 
-    # A stream that is left takes its count of entries with it.
-    explain = {key: value for key, value in request.items() if key != "until"} | {"output": "explain"}
-    explained = workers.submit(lambda: list(_stream(gateways, explain))[-1][1]["report"])
+    entries = workers.submit(lambda: _entries(gateways, request))
     try:
         while True:
             start_more()
             part, bytes_before = parts[0], place.bytes
             for batch, metadata in part:
                 if metadata.get("done") and part.until == end:
-                    metadata["report"]["entries"] = explained.result()["entries"]
+                    metadata["report"]["entries"] = entries.result()
                     yield batch, metadata
                     return
                 yield batch, metadata

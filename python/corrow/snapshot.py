@@ -23,7 +23,7 @@ from corrow.query import Query, event_columns
 from corrow.saved import no_rows, save_result, save_table
 from corrow.spans import Span
 from corrow.streams import Stream
-from corrow.times import Around
+from corrow.times import Around, as_scope
 from corrow.wire import Json
 
 if TYPE_CHECKING:
@@ -138,7 +138,7 @@ class Snapshot:
     def search_within(self, spans: list[Span], search: Json) -> Result:
         """Those whose prompt also lies in these times, which may hold no event."""
         key = "prompt_times" if search.get("scope_of") == "both" else "times"
-        within = narrowed({"times": search.get(key)}, None, [*map(list, spans)], None)["times"]
+        within = narrowed({"times": search.get(key)}, None, as_scope(spans), None)["times"]
         return self._result(self._query(search | {key: within}), hints=False)
 
     def final_until(self, /, **search: Any) -> int:

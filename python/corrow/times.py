@@ -13,6 +13,7 @@ import pyarrow as pa
 from corrow.errors import InputError
 
 SECOND = 10**9
+_OPEN = -(2**63) - 1  # Before any time.
 Around = str | int | timedelta | Sequence[str | int | timedelta]  # What `reach` reads.
 UNITS = {"ns": 1, "us": 10**3, "µs": 10**3, "ms": 10**6, "s": SECOND}
 UNITS |= {"min": 60 * SECOND, "h": 3600 * SECOND, "d": 86_400 * SECOND}
@@ -75,6 +76,22 @@ def intervals(pairs: Any, what: str, known: Mapping[str, int] | None = None) -> 
     if wrong := next((span for span in spans if span[0] > span[1]), None):
         raise InputError(f"{what}: {list(wrong)} ends before it starts. Swap the two, or give a real end")
     return spans
+
+
+def scope(pairs: Any, what: str) -> list[tuple[int, int]]:
+    """The `intervals` of a search's `times`, where a start of 0 is open. `as_scope` turns them back."""
+    spans = intervals(pairs, what)
+    if all(start for start, _ in spans):
+        return spans
+    return [
+        (_OPEN if start == 0 and not is_date(given) else start, end)
+        for (start, end), (given, _) in zip(spans, pairs, strict=True)
+    ]
+
+
+def as_scope(spans: Iterable[Sequence[int]]) -> list[tuple[int | str, int]]:
+    """As a search's `times`, in which only a date can start at the time 0."""
+    return [("1970-01-01" if start == 0 else 0 if start == _OPEN else start, end) for start, end in spans]
 
 
 def read_at_once(lists: Iterable[Any]) -> dict[str, int]:

@@ -294,7 +294,8 @@ class _Step:
         if span[0] >= span[1]:
             return 0
         axes, weight = [{"of": "prompt.run", "edges": [0, 2**32]}], "prompt.time % 1000003 ns + 1 ns"
-        query = Query(self._db, snapshot_id, {"times": [list(span)]}, "histogram", axes=axes, weight=weight)
+        scope = {"times": times.as_scope([span])}
+        query = Query(self._db, snapshot_id, scope, "histogram", axes=axes, weight=weight)
         with suppress(InputError, ConflictError):
             return int(sum(query.finish(hints=False)["histogram"]["sums"]))
         return None
@@ -314,7 +315,7 @@ class _Step:
 
     def _keeps_values(self, span: Span, names: Sequence[str]) -> bool:
         """Whether the friends have only got values for events beyond the reach of these prompts."""
-        seen = [[span[0] - self._looks_back, span[1] + self._reach]]
+        seen = times.as_scope([(span[0] - self._looks_back, span[1] + self._reach)])
         for run in self._friends_changes(names):
             if not intersection([self._in_reach(self._latest.runs[run["run"]])], [span]):
                 continue

@@ -201,7 +201,7 @@ class Compiler {
 
   Sort sort_of(const Node& node) const {
     const Operand& known = values_.at(&node);
-    return known.real() ? Sort::kFloat : known.rep == Rep::kBool ? Sort::kTruth : Sort::kInteger;
+    return known.real() ? Sort::kFloat : is_bool(node) ? Sort::kTruth : Sort::kInteger;
   }
 
   Operand input(const Node& node) {
@@ -436,6 +436,7 @@ class Compiler {
       return logic(node.op == Op::kBitAnd ? Op::kAnd : node.op == Op::kBitOr ? Op::kOr : Op::kNot, operands);
     }
     if (node.op == Op::kBitNot) return inverted(operands[0]);
+    if (node.op == Op::kBitAnd) refuse_bits_apart(node, std::bind_front(&Compiler::sort_of, this));
     return node.op == Op::kBitAnd ? masked(operands[0], operands[1])
                                   : arithmetic(node.op, operands[0], operands[1]);
   }

@@ -243,7 +243,10 @@ void Derivation::Step::refuse_rounding(const ExactRows& rows, const Unrounded& d
 }
 
 Bytes Derivation::Step::compute(const ExactRows& rows, Type type, Unrounded& digits) {
-  if (type == Type::kBool) return evaluate_plainly(value, rows.table).data;
+  if (type == Type::kBool)
+    return {std::from_range, evaluate_reals(value, rows) | std::views::transform([](double flag) {
+                               return static_cast<char>(flag == 1);
+                             })};
   if (type == Type::kFloat64) {
     std::vector<double> reals = evaluate_reals(value, rows);
     if (std::ranges::any_of(reals, is_beyond_floats)) {

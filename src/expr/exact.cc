@@ -192,35 +192,69 @@ class Evaluator {
     return OnTable::of(Expression(node), rows_.table).program.type() == Type::kFloat64;
   }
 
-  // As in a cut, but for each `int` of a fraction, whose rounded result would pass for an exact integer.
+  // As in a cut, but for the parts that would pass a rounded fraction on as exact: `int`, and comparisons.
   Value plainly(const NodePtr& node) const {
     std::optional<Table> wider;
     const Expression rest =
         with_parts_replaced(Expression(node), [&](const Expression& part) -> std::optional<Expression> {
+          const std::optional<Bytes>& values = exact_part(part.shared_root());
+          if (!values) return std::nullopt;
           const Node& call = part.root();
-          if (call.op != Op::kInt || !is_real(call.operands[0])) return std::nullopt;
           if (!wider) wider = rows_.table;
           const std::string name = std::format("`{}", wider->columns.size());  // No step can name it.
-          wider->columns.push_back(integers(name, part.shared_root()));
+          wider->columns.push_back({{name, Type::kInt64}, *values});
           const Expression own(std::make_shared<Node>(
               Node{.op = Op::kInput, .input = Input::column(name), .span = call.span}));
+          if (call.op != Op::kInt)
+            return Expression::of(call.op, {own, Expression::of(Number::of(Wide{0}))}, call.span);
           return Expression::of(Op::kWhere, {Expression::of(Op::kIsNan, {part}), part, own}, call.span);
         });
     if (rest.inputs().empty()) return constant(Program::constant(rest));
     return column(evaluate_plainly(rest, wider ? *wider : rows_.table));
   }
 
-  // What a call of `int` gives, or 0 where that is null. It is kept, since every operator above asks for it.
-  Column integers(const std::string& name, const NodePtr& call) const {
-    if (const auto known = integers_.find(call); known != integers_.end())
-      return {{name, Type::kInt64}, known->second};
+  // An int64 for each row, if `node` is such a part. It is kept, since every operator above asks for it.
+  const std::optional<Bytes>& exact_part(const NodePtr& node) const {
+    if (const auto known = exact_parts_.find(node); known != exact_parts_.end()) return known->second;
+    std::optional<Bytes> values;
+    if (node->op == Op::kInt && is_real(node->operands[0]))
+      values = integers(node);
+    else if (std::ranges::contains(std::array{Op::kLess, Op::kLessEqual, Op::kEqual, Op::kNotEqual},
+                                   node->op))
+      values = signs(node);
+    return exact_parts_[node] = std::move(values);
+  }
+
+  // What a call of `int` gives, or 0 where that is null.
+  Bytes integers(const NodePtr& call) const {
     const Value value = evaluate(call);
-    Column result{{name, Type::kInt64}, Bytes(rows_.table.rows * sizeof(int64_t), 0)};
+    Column result{{"", Type::kInt64}, Bytes(rows_.table.rows * sizeof(int64_t), 0)};
     for (size_t row = 0; row < rows_.table.rows; ++row)
       if (const Measured<Real> real = value.real(row); real.size() < 0x1p63)
         result.values<int64_t>()[row] = static_cast<int64_t>(value.exact ? value.whole(row) : real.nearest());
-    integers_[call] = result.data;
-    return result;
+    return std::move(result.data);
+  }
+
+  // The sign of the left side less the right, if a cut would take them as floats though they are exact.
+  std::optional<Bytes> signs(const NodePtr& comparison) const {
+    const auto is_float_column = [&](const Input& input) {
+      return is_float(rows_.table.find(input.name)->field.type);
+    };
+    const auto is_worked_out = [&](const NodePtr& side) { return !side->operands.empty() && is_real(side); };
+    if (std::ranges::any_of(Expression(comparison).inputs(), is_float_column) ||
+        std::ranges::none_of(comparison->operands, is_worked_out))
+      return std::nullopt;
+    const std::vector<Value> sides = operands_of(*comparison);
+    if (!std::ranges::all_of(sides, &Value::exact)) return std::nullopt;
+    Column result{{"", Type::kInt64}, Bytes(rows_.table.rows * sizeof(int64_t), 0)};
+    for (size_t row = 0; row < rows_.table.rows; ++row) {
+      const auto times_other_denominator = [&](size_t side) {
+        return static_cast<Quad>(sides[side].whole(row)) * static_cast<Quad>(sides[1 - side].denominator);
+      };
+      const Quad left = times_other_denominator(0), right = times_other_denominator(1);
+      result.values<int64_t>()[row] = left < right ? -1 : left > right ? 1 : 0;
+    }
+    return std::move(result.data);
   }
 
   static Value truncated(Value value) {
@@ -514,7 +548,7 @@ class Evaluator {
   }
 
   const ExactRows& rows_;
-  mutable std::map<NodePtr, Bytes> integers_;
+  mutable std::map<NodePtr, std::optional<Bytes>> exact_parts_;
 };
 
 }  // namespace

@@ -234,8 +234,6 @@ bool asks_for_fraction(const Level& nanoseconds) {
   return is_meant && fraction_of(fraction) != 0;
 }
 
-constexpr double kEdgeRounding = 1e-6;
-
 }  // namespace
 
 void refuse_limit_finer_than_times(const Node& comparison) {
@@ -251,9 +249,8 @@ void refuse_limit_finer_than_times(const Node& comparison) {
                       total(limit).value));
 }
 
-std::vector<double> widths_in_time(const Node& value, const Edges& edges) {
-  std::vector<double> widths;
-  if (!reads_time(value)) return widths;
+std::optional<double> uneven_bin_width(const Node& value, const Edges& edges) {
+  if (!reads_time(value)) return std::nullopt;
   Equation equation;
   equation.add(value, {});
   equation.level.emplace_back();
@@ -265,16 +262,12 @@ std::vector<double> widths_in_time(const Node& value, const Edges& edges) {
     if (!here.empty() && here.size() == before.size()) {
       double width = 0;
       for (size_t part = 0; part < here.size(); ++part) width += here[part].value - before[part].value;
-      widths.push_back(std::abs(width));
+      width = std::abs(width);
+      if (width < kLeastFreeBinWidth && (width < 0.5 || fraction_of(width) != 0)) return width;
     }
     before = std::move(here);
   }
-  return widths;
-}
-
-bool has_bin_finer_than_times(const Node& value, const Edges& edges) {
-  return std::ranges::any_of(widths_in_time(value, edges),
-                             [](double width) { return width < 1 - kEdgeRounding; });
+  return std::nullopt;
 }
 
 }  // namespace corrow::expr

@@ -12,10 +12,11 @@ namespace corrow::expr {
 // digits of a long limit, such as `1 s / 3`, ask for no such precision.
 void refuse_limit_finer_than_times(const Node& comparison);
 
-// In nanoseconds, of those bins whose edges both come to a time.
-std::vector<double> widths_in_time(const Node& value, const Edges& edges);
+// From this width on, a nanosecond more or less changes a bin by under 1%.
+inline constexpr double kLeastFreeBinWidth = 100;
 
-// Whether some bin of `value` spans less than a nanosecond.
-bool has_bin_finer_than_times(const Node& value, const Edges& edges);
+// The width, in nanoseconds, of a bin of `value` that is narrower than that and no whole number of them, if
+// any.
+std::optional<double> uneven_bin_width(const Node& value, const Edges& edges);
 
 }  // namespace corrow::expr

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 
+#include "expr/lexer.h"
 #include "expr/suggest.h"
 
 namespace corrow::expr {
@@ -22,10 +23,22 @@ Wide mask_of(const Node& node) {
 }
 
 // The bits that may differ from one event to the next.
-Wide varying_bits(const Node& node) {
+Wide varying_bits(const Node& node, const SortOf& sort_of) {
   if (node.op == Op::kNumber) return 0;
-  if (node.is_condition()) return 1;
-  return node.op == Op::kBitNot ? varying_bits(*node.operands[0]) : mask_of(node);
+  if (sort_of(node) == Sort::kTruth) return 1;
+  if (node.op != Op::kBitNot && node.op != Op::kBitAnd && node.op != Op::kBitOr) return -1;
+  Wide bits = 0;
+  for (const NodePtr& operand : node.operands) bits |= varying_bits(*operand, sort_of);
+  return bits & mask_of(node);
+}
+
+// Whether the two operands have no bit in common, or one is true or false and the other's mask has higher
+// bits.
+bool are_about_different_bits(const Node& node, const SortOf& sort_of) {
+  const Node &left = *node.operands[0], &right = *node.operands[1];
+  const Wide a = varying_bits(left, sort_of), b = varying_bits(right, sort_of);
+  const bool has_truth = sort_of(left) == Sort::kTruth || sort_of(right) == Sort::kTruth;
+  return a != 0 && b != 0 && ((a & b) == 0 || (has_truth && (a | b) > 1));
 }
 
 bool is_comparison(const Node& node) {
@@ -88,14 +101,21 @@ void refuse_constant_operand(const Node& node) {
   }
 }
 
-void refuse_bits_apart(const Node& node) {
-  const Node &left = *node.operands[0], &right = *node.operands[1];
-  const Wide a = varying_bits(left), b = varying_bits(right);
-  if (a != 0 && b != 0 && (a & b) == 0)
-    node.span.refuse(
-        std::format("{} and {} are about different bits, so `&` does not join them. Write `and` for `&`, and "
-                    "`not` for `~`.",
-                    quote(left.span.text()), quote(right.span.text())));
+// `runs` spells a range as `4103-4105`, which here is the number -2.
+void refuse_range(const Node& equality) {
+  for (const NodePtr& operand : equality.operands) {
+    if (operand->op != Op::kNumber || operand->number.real >= 0) continue;
+    std::vector<Token> tokens;
+    const auto text = std::make_shared<const Text>("", std::string(operand->span.text()));
+    std::ranges::remove_copy_if(tokenize(text), std::back_inserter(tokens), &Token::is_name);  // Units.
+    if (tokens.size() == 4 && tokens[0].sort == Token::Sort::kNumber && tokens[1].is("-") &&
+        tokens[2].sort == Token::Sort::kNumber)
+      operand->span.refuse(
+          std::format("{} looks like a range, but is a subtraction. List each value, or write `LOW <= run <= "
+                      "HIGH`. If you "
+                      "mean the difference, write that number.",
+                      quote(operand->span.text())));
+  }
 }
 
 void refuse_value_outside_mask(const Node& node) {
@@ -110,7 +130,7 @@ void refuse_value_outside_mask(const Node& node) {
 }
 
 // Whether `~` has given an integer endless ones to its left.
-bool is_inverted(const Node& node, const std::function<Sort(const Node&)>& sort_of) {
+bool is_inverted(const Node& node, const SortOf& sort_of) {
   auto inverted = [&](const NodePtr& operand) { return is_inverted(*operand, sort_of); };
   using enum Op;
   switch (node.op) {
@@ -140,11 +160,20 @@ bool is_inverted(const Node& node, const std::function<Sort(const Node&)>& sort_
 void refuse_mistaken_operator(const Node& node) {
   if (node.op == Op::kAnd || node.op == Op::kOr || node.op == Op::kNot) refuse_constant_operand(node);
   if (node.op == Op::kAnd || node.op == Op::kOr) refuse_swapped_list(node);
-  if (node.op == Op::kBitAnd) refuse_bits_apart(node);
-  if (node.op == Op::kEqual || node.op == Op::kNotEqual) refuse_value_outside_mask(node);
+  if (node.op != Op::kEqual && node.op != Op::kNotEqual) return;
+  refuse_range(node);
+  refuse_value_outside_mask(node);
 }
 
-void refuse_mistaken_equality(const Node& node, const std::function<Sort(const Node&)>& sort_of) {
+void refuse_bits_apart(const Node& node, const SortOf& sort_of) {
+  if (are_about_different_bits(node, sort_of))
+    node.span.refuse(std::format(
+        "{} and {} are about different bits, so `&` does not join them. Write `(a and b)` for `a & b`, and "
+        "`(not a)` for `~a`, with those parentheses.",
+        quote(node.operands[0]->span.text()), quote(node.operands[1]->span.text())));
+}
+
+void refuse_mistaken_equality(const Node& node, const SortOf& sort_of) {
   const Node &left = *node.operands[0], &right = *node.operands[1];
   auto name = [&] { return quote(left.span.text()); };
   if (node.implicit && sort_of(left) == Sort::kFloat)
@@ -157,6 +186,12 @@ void refuse_mistaken_equality(const Node& node, const std::function<Sort(const N
       left.span.text() == right.span.text())
     node.span.refuse(std::format("{} is compared with itself, so this is always {}. Name the other event.",
                                  name(), node.op == Op::kEqual));
+  if (are_about_different_bits(node, sort_of))
+    node.span.refuse(
+        std::format("{} and {} are about different bits, so they can differ where both are true. Compare "
+                    "each mask with 0 "
+                    "first, as in `((flags & 2) != 0) == muon`.",
+                    name(), quote(right.span.text())));
   if (left.op == Op::kNumber || integer_constant(right) != 0) return;
   if (left.op == Op::kBitOr && std::ranges::any_of(left.operands, [](const NodePtr& operand) {
         return integer_constant(*operand).value_or(0) != 0;
@@ -164,7 +199,8 @@ void refuse_mistaken_equality(const Node& node, const std::function<Sort(const N
     left.span.refuse(std::format("`|` sets bits, so {} is always true. Test them with `&`.", name()));
   if (is_inverted(left, sort_of))
     left.span.refuse(std::format(
-        "`~` flips every bit of an integer, so {} is true whatever the bits were. Write `not` for `~`.",
+        "`~` flips every bit of an integer, so {} is true whatever the bits were. Write `(not a)` for `~a`, "
+        "with those parentheses.",
         name()));
 }
 

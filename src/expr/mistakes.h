@@ -10,8 +10,11 @@ namespace corrow::expr {
 void refuse_mistaken_operator(const Node& node);
 
 enum class Sort : uint8_t { kTruth, kInteger, kFloat };
+using SortOf = std::function<Sort(const Node&)>;
 
-// The same for the slips in `==` and `!=` that depend on types. `sort_of` knows every node below.
-void refuse_mistaken_equality(const Node& node, const std::function<Sort(const Node&)>& sort_of);
+// The same for the slips that depend on types: in `==` and `!=`, and in `&`. `sort_of` knows every node
+// below.
+void refuse_mistaken_equality(const Node& node, const SortOf& sort_of);
+void refuse_bits_apart(const Node& node, const SortOf& sort_of);
 
 }  // namespace corrow::expr

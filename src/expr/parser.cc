@@ -44,6 +44,14 @@ bool is_logic_in_capitals(const Token& token) {
   return token.sort == Token::Sort::kName && std::ranges::contains(kWords, token.text);
 }
 
+// Whether `&` or `|` stands for `and` or `or` here, and so looks as loose as those.
+bool joins_conditions(const Node& node) {
+  return node.is_condition() || ((node.op == Op::kBitAnd || node.op == Op::kBitOr) &&
+                                 std::ranges::any_of(node.operands, [](const NodePtr& operand) {
+                                   return joins_conditions(*operand);
+                                 }));
+}
+
 class Parser {
  public:
   Parser(Text text, const Scope& scope)
@@ -122,8 +130,20 @@ class Parser {
   NodePtr negation() {
     size_t first = next_;
     if (!accept("not")) return comparison();
-    NodePtr operand = nested(&Parser::negation);
+    // `!` binds tightest in C++, and `not` loosely in Python. So `!` is taken only where the two agree.
+    const bool is_mark = tokens_[first].span.text() == "!";
+    NodePtr operand = nested(is_mark && !peek().is("not") ? &Parser::signed_value : &Parser::negation);
+    if (is_mark && (peek_among(kInfixes) || peek_among(kComparisons) || is_membership_next()))
+      refuse_negation(first, peek());
     return builder_.apply(Op::kNot, {operand}, since(first));
+  }
+
+  [[noreturn]] void refuse_negation(size_t negation, const Token& next) const {
+    const Span& span = tokens_[negation].span;
+    span.refuse(std::format(
+        "it is unclear whether this `{0}` goes with the first value, or with all around the `{1}`. Add "
+        "parentheses: `({0} a) {1} b` or `{0} (a {1} b)`.",
+        span.text(), next.text));
   }
 
   // `&` and `|` bind tighter than a comparison in Python and looser in C++, so they are refused beside one.
@@ -131,7 +151,10 @@ class Parser {
     size_t first = next_;
     NodePtr left = infixes(kShiftLevel);
     if (peek_among(kInfixes)) {
+      const Token& bit_operator = peek();
       left = continue_infixes(left, first, 0);
+      if (first > 0 && tokens_[first - 1].is("not") && joins_conditions(*left))
+        refuse_negation(first - 1, bit_operator);
       if (peek_among(kComparisons) || is_membership_next()) refuse_bit_operator(since(first));
       return left;
     }

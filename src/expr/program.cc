@@ -54,10 +54,10 @@ void for_each_value(const Code& code, std::span<const Values> inputs, size_t row
 
 void Conversion::refuse(std::string_view value) const {
   whole.refuse(std::format(
-      "{0} is {1}, and beside a float this would round it, as it would a time since 1970 to hundreds of "
+      "{0} is {1}, and a float would round it, as it would a time since 1970 to hundreds of "
       "nanoseconds. Take the difference of two times first, as in `dt + delayed.delay - prompt.delay`, or "
       "keep "
-      "to integers. If rounding will do, write `({2}) * 1.0`.",
+      "to integers, with `//` and `%`. If rounding will do, write `({2}) * 1.0`.",
       quote(integer.text()), value, integer.text()));
 }
 

@@ -15,6 +15,7 @@
 #include "membership/upgrade.h"
 #include "search/spec/entry.h"
 #include "search/spec/implied_vetoes.h"
+#include "search/spec/scope.h"
 #include "search/spec/shifts.h"
 
 namespace corrow {
@@ -330,6 +331,7 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
     if (timeline) return;
     timeline = datasets_.resolve_search(request);
     request.erase(kVariantsKey);
+    refuse_unclear_starts(request, *timeline);
     condense_shifts(request);
     mark_by_class(request, *timeline);
     query.snapshot = timeline->snapshot + (timeline->joined ? timeline->joined->name() : "");

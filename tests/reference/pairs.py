@@ -187,7 +187,8 @@ class Pairs:
                 ]
             if definition.get("pick") == "closest":
                 member = "delayed" if definition.get("around") == "delayed" else "prompt"
-                far = real(evaluate(definition.get("by", f"distance({member})"), seen))
+                far = evaluate(definition.get("by", f"distance({member})"), seen)
+                far = np.unique(far, return_inverse=True)[1] if far.dtype == object else real(far)
                 rows = rows[np.lexsort([-rows, np.where(np.isnan(far), np.inf, far), pairs])]
             picked[hit] = rows[first + sizes - 1 if definition.get("pick", "last") == "last" else first]
         self.near |= {f"{name}_{column}": np.ma.array(totals, mask=False) for column, totals in sums.items()}

@@ -132,6 +132,12 @@ ROUNDED = [
     "max(time, start) + tof",
     "max(time - module, tof)",
     "time % 12.5 ns",
+    "where(module == 0, time, 0.0)",
+    "floor(time / 25 ns) % 3564",
+    "int(time / 1 us)",
+    "(time / 1 ns + 3) % 25",
+    "time / 1 us - tof - start / 1 us",
+    "(time / 1 s > start / 1 s + 1e-7)",
     "time // 12.5 ns",
     "start + tof",
     "seconds * 1 s + tof",
@@ -157,6 +163,8 @@ def test_no_part_of_a_search_rounds_a_time_beside_a_float(snapshot):
         {"vetoes": [look | {"where": f"{own} > prompt.time"}]},
         {"classes": {"c": {"with": f"{own} > 0", "window": [0, 9]}}, "delayed": "c"},
         {"near": {"mu": look | {"sums": {"t": own}}}},
+        {"near": {"mu": look | {"sums": {"t": "time"}}}},
+        {"define": {"t": "time / 1 us"}, "where": "delayed.t - prompt.t < 0.1"},
         {"near": {"mu": look | {"columns": {"t": "time"}}}, "where": "mu_t + prompt.tof > 0"},
         {"tables": {"k": {"by": own, "edges": [0, 1e30], "values": [1]}}, "prompt": "k > 0"},
     ]:
@@ -216,3 +224,44 @@ def test_a_float_is_added_to_any_difference_of_times(snapshot):
     for gap in ["(delayed.time - delayed.module) - prompt.time", "dt - delayed.module"]:
         where = f"{gap} + prompt.tof < 99 ns and not next_t - prompt.start + prompt.tof < 0"
         assert snapshot.count(**PAIRS, near=near, where=where) == (GAPS - 1 + ROWS[::2] / 7 < 99).sum()
+
+
+def test_quotients_that_keep_their_digits_are_taken(snapshot):
+    assert values_of(snapshot, "time // 25 ns % 3564") == (TIMES // 25 % 3564).tolist()
+    assert values_of(snapshot, "floor((time - start) / 25 ns)") == ((TIMES - EPOCH) // 25).tolist()
+    assert values_of(snapshot, "floor((time) * 1.0 / 1 us)") == np.floor(TIMES / 1000).tolist()
+    assert values_of(snapshot, "time / 1 s - 1e9") == (TIMES / 1e9 - 1e9).tolist()
+
+
+@pytest.mark.parametrize(
+    ("by", "later"),
+    [
+        ("time - module", 1),
+        ("signed", 1),
+        ("high", 1),
+        ("high * 4", 1),
+        ("-event", 4),
+        ("event // (1 - module)", 2),
+    ],
+)
+def test_the_closest_is_picked_by_every_digit(snapshot, by, later):
+    near = {"window": ["prompt", "prompt + 2 ms"], "pick": "closest", "by": by, "columns": {"n": "event"}}
+    found = snapshot.search(prompt=f"module == 0 and event < {2**60 + 390}", near={"hit": near}).table
+    assert found["hit_n"].to_pylist() == (2**60 + ROWS[:390:2] + later).tolist()
+
+
+def test_a_table_of_bins_keeps_every_digit_of_its_edges(snapshot):
+    for column, first, most in ("time", EPOCH + 1, 2**63 - 1), ("high", 2**63 + 1, 2**64 - 1):
+        edges = [first, first + 10_001, first + 20_003]
+        bins = snapshot.histogram_table({"of": f"prompt.{column}", "edges": edges}).to_pydict()
+        assert (bins["x_low"][1:], bins["x_high"]) == (edges, [*edges, most])
+    with pytest.raises(InputError, match="would round the edges"):
+        snapshot.histogram_table({"of": "prompt.event", "edges": [0.5, 2**60 + 1]})
+
+
+def test_a_step_compares_fractions_exactly(db):
+    steps = ["run = 1", "event = row", f"time = {EPOCH} ns + row * 1 ns"]
+    steps += [f"late = ticks * 2.5 > {5 * 2**59 + 5}", "level = where(ticks / 3 == (first + 2) / 3, 7, 0)"]
+    table = db.load({"ticks": 2**60 + np.arange(5), "first": [2**60] * 5}, set=steps).search().table
+    assert table["prompt_late"].to_pylist() == [False, False, False, True, True]
+    assert table["prompt_level"].to_pylist() == [0, 0, 7, 0, 0]

@@ -85,6 +85,21 @@ def test_bins_are_judged_by_the_time_that_they_span(snapshot):
     assert snapshot.histogram(axis, window=WINDOW).values().tolist() == [1, 1]
 
 
+@pytest.mark.parametrize(
+    "axis",
+    [
+        {"of": "dt", "bins": 16, "range": ["-0.78125 ns", "24.21875 ns"]},
+        {"of": "dt", "bins": 64, "range": ["1 ms", "1.001 ms"]},
+        {"of": "dt / 1 us", "edges": [0, 0.002, 0.0045, 1]},
+        {"of": "log10(dt / 1 ns)", "bins": 10, "range": [1, 6]},
+        {"of": "prompt.time % 25 ns", "bins": 10, "range": ["0 ns", "25 ns"]},
+    ],
+)
+def test_narrow_bins_must_be_whole_nanoseconds_wide(snapshot, axis):
+    with pytest.raises(corrow.InputError, match="Make each bin a whole number of nanoseconds"):
+        snapshot.histogram(axis, window=WINDOW)
+
+
 def drawn_ticks(pairs=3000):
     rng = np.random.default_rng(0)
     prompts, apart = np.cumsum(rng.integers(10**5, 10**6, pairs)), rng.integers(1, 100, pairs)
@@ -120,8 +135,8 @@ def test_bins_cuts_and_rows_all_have_the_difference_of_stored_times(db, hertz):
     times = ticks * tick.numerator // tick.denominator
     dts, window = times[1::2] - times[::2], [0, "5 us"]
     assert snapshot.search(window=window).table["dt"].to_pylist() == dts.tolist()
-    for width in max(tick, 1), Fraction(1000, 64), Fraction(3, 2), 2:
-        edges = [float(width * k) for k in range(2, 12)]
+    for width, offset in (1, 0), (2, 0), (3, -0.5), (Fraction(10_000, 64), 0):
+        edges = [float(width * k) + offset for k in range(2, 12)]
         bins = snapshot.histogram({"of": "dt / 1 ns", "edges": edges}, window=window).values().tolist()
         assert bins == [np.sum((low <= dts) & (dts < high)) for low, high in pairwise(edges)]
         cuts = [f"{np.ceil(low):.0f} ns <= dt < {np.ceil(high):.0f} ns" for low, high in pairwise(edges)]

@@ -1,11 +1,14 @@
 """Scopes of thousands of intervals give the right events, and read each block about once."""
 
+import json
+
 import corrow
 import numpy as np
 import pyarrow as pa
 import pytest
 from corrow import times
 from corrow.good_runs import GoodRunLists, narrowed
+from corrow.wire import Call, encode
 
 from tests.counters import total
 
@@ -94,3 +97,45 @@ def test_a_range_of_runs_does_not_swallow_the_times_of_one(three_runs):
     with pytest.raises(corrow.InputError, match="run 2 is listed twice"):
         three_runs.count(good_runs={"1-3": None} | own)
     assert three_runs.count(good_runs={"0-1": None, "1": None} | own) == 12
+
+
+def test_a_start_of_0_is_refused_where_times_are_negative(db):
+    events = {"run": [1] * 10, "event": np.arange(10), "time": 1000 * np.arange(-5, 5)}
+    snapshot = db.load(events, set=["time = time * 1 ns"])
+    for call in (
+        lambda: snapshot.count(times=[[0, 2000]]),
+        lambda: snapshot.count(prompt_times=[[0, 2000]]),
+        lambda: snapshot.sweep([{"times": [[1, 2000]]}, {"times": [[0, 2000]]}]),
+        lambda: snapshot.count(**narrowed({}, None, [[0, 2000]], None)),
+    ):
+        with pytest.raises(corrow.InputError, match=r'For an open start give -5000.* give "1970-01-01"'):
+            call()
+    assert snapshot.count(times=[[-5000, 2000]]) == 7
+    assert snapshot.count(times=[["1970-01-01", 2000]]) == 2
+
+    # Times that the client works out keep their meaning.
+    assert snapshot.count(times=[[0, 2000]], good_runs={"1": [[-2000, 3000]]}) == 4
+    assert snapshot.count(times=[["1970-01-01", 2000]], good_runs={"1": [[-2000, 3000]]}) == 2
+    assert snapshot.count(window=[0, 1000], good_runs={"1": [[0, 3000]]}) == 2
+    assert len(snapshot.search_within([(0, 2000)], {})) == 2
+
+
+def test_a_resumed_search_reports_all_its_entries(db, monkeypatch):
+    event = np.arange(100)
+    snapshot = db.load(
+        [{"run": [run] * 100, "event": event, "time": EPOCH + 100 * run + event} for run in range(9)]
+    )
+    download, broken = Call.download, []
+
+    def break_off(call, ticket, **options):
+        """Gives the first half of the rows, as a gateway might before it dies."""
+        if broken:
+            yield from download(call, ticket, **options)
+            return
+        broken.append(call)
+        for batch, metadata in download(call, encode(json.loads(ticket) | {"until": 450}), **options):
+            yield batch, {key: metadata[key] for key in ("snapshot", "cursor")}
+
+    monkeypatch.setattr(Call, "download", break_off)
+    result = snapshot.search(prompt="event < 10", runs=["1-7"])
+    assert (len(result), result.report["count"], result.report["entries"]) == (70, 70, 700)

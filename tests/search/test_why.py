@@ -247,3 +247,13 @@ def test_a_wide_window_costs_little_more_than_its_search(make_cluster, shifts):
     lonely = snapshot.why(wide, **search | {"delayed": "energy > 1 and psd > 2"})
     assert set(lonely["clause"].to_pylist()) == {"psd > 2"}
     assert cpu_seconds(cluster) - searched < 5 + 20 * (searched - start)
+
+
+@pytest.mark.parametrize("where", ["mu_count + mu_count == 0", "not max(mu_gap + dt, 0) < 1 ms"])
+def test_arithmetic_on_a_nears_columns_has_its_reason(snapshot, where):
+    near = {"events": "muon", "window": ["prompt - 1 ms", "prompt"], "columns": {"gap": "dt(prompt)"}}
+    loose = SEARCH | {"vetoes": [], "near": {"mu": near}}
+    strict = loose | {"where": f"distance < 1 m and {where}"}
+    found = snapshot.why([[7, 0], [7, 1], [7, 11]], **strict)
+    assert rows(found, "step", "clause") == [(None, None), ("prompt", "3 <= energy <= 8"), ("where", where)]
+    assert snapshot.search(**loose).compare(snapshot.search(**strict)).lost["clause"].to_pylist() == [where]

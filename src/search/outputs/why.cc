@@ -402,6 +402,9 @@ class Why : public Output {
       // An event out of scope may lack what the search needs.
       const bool is_in_scope = &stage != &steps_.of_scope;
       if (is_in_scope) request.needs = whole_->needs;
+      if (is_in_scope && stage.search.near.empty())
+        std::erase_if(request.needs->sums,
+                      [](const Expression& sum) { return sum.reads(expr::Source::kNear); });
       Reader& source = is_in_scope ? with_friends : outer;
       const Trial trial(std::move(request), source.plan().timeline, *whole_, stage, steps_.tests);
       PageLimits endless = outer.limits();

@@ -130,12 +130,17 @@ Variants runs_in_reach(const Timeline& timeline, const PromptScope& prompts, Off
 
 bool has_several_schemas(const Timeline& timeline) { return all_variants(timeline).size() > 1; }
 
-CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach) {
+CommonSchema common_schema(const Timeline& timeline, const SearchSpec& search, const PromptScope& scope,
+                           Offsets reach) {
   const Variants all = all_variants(timeline);
   if (all.size() <= 1 || scope.is_everything()) return {schema_of(all), all, all};
-  const Variants reached = variants_among(runs_in_reach(timeline, scope, reach));
+  Variants runs = runs_in_reach(timeline, scope, reach);
+  const Variants reached = variants_among(runs);
+  const std::set with_delayed(std::from_range,
+                              runs_in_reach(timeline, {.times = delayed_scope(search, timeline)}, {}));
+  std::erase_if(runs, [&](const Timeline::Run* run) { return !with_delayed.contains(run); });
   return {schema_of(reached.empty() ? all : reached), reached,
-          variants_among(runs_in_reach(timeline, scope, {}))};
+          variants_among(runs_in_reach(timeline, scope, {})), variants_among(runs)};
 }
 
 CommonSchema common_schema(const Timeline& timeline, std::span<const uint32_t> variants) {

@@ -9,9 +9,10 @@ namespace corrow {
 struct CommonSchema {
   Schema schema;  // Every column of any run in reach, in the type that best holds its values.
   std::vector<const Timeline::Run*> variants;  // The first of those runs with each distinct schema.
-  // The same among the runs in scope. A plan that is given its variants has none,
-  // since the first plan has checked them.
+  // The same among the runs in scope, and among those in which a delayed event may lie. A plan that is given
+  // its variants has none, since the first plan has checked them.
   std::vector<const Timeline::Run*> in_scope;
+  std::vector<const Timeline::Run*> of_delayed;
 
   // What names them to another plan.
   std::vector<uint32_t> variant_runs() const;
@@ -26,7 +27,8 @@ std::vector<const Timeline::Run*> runs_in_reach(const Timeline& timeline, const 
 // If not, the common schema is the same for every scope and reach.
 bool has_several_schemas(const Timeline& timeline);
 
-CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach);
+CommonSchema common_schema(const Timeline& timeline, const SearchSpec& search, const PromptScope& scope,
+                           Offsets reach);
 // That of another plan on the same snapshot, given its variants' run numbers.
 CommonSchema common_schema(const Timeline& timeline, std::span<const uint32_t> variants);
 

@@ -58,9 +58,13 @@ void plan_conversion_checks(Plan& plan) {
 
 [[noreturn]] void refuse_keys(const expr::Node& lookup, const Tuples& event, const Plan& plan) {
   std::string keys;
-  for (const expr::NodePtr& key : lookup.operands | std::views::take(lookup.table->keys.size()))
-    keys += std::format("{}{} {:.0f}", keys.empty() ? "" : ", ", key->span.text(),
-                        event.evaluate(plan.compile(Expression(key))).front());
+  for (const expr::NodePtr& key : lookup.operands | std::views::take(lookup.table->keys.size())) {
+    const expr::Program program = plan.compile(Expression(key));
+    expr::Wide value = 0;
+    program.evaluate(event.bind(program), std::span(&value, 1));
+    keys += std::format("{}{} {}", keys.empty() ? "" : ", ", key->span.text(),
+                        value == std::numeric_limits<expr::Wide>::max() ? "nan" : std::format("{}", value));
+  }
   fail(Fault::kInput,
        "tables.{}: there is no value for {}, which the event at {} ns has. Add it to the table, as NaN if it "
        "has none.",

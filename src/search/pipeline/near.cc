@@ -23,6 +23,25 @@ bool reads_only_the_event(const expr::Program& program) {
                              [](const expr::Input& input) { return input.subject == Subject::kEvent; });
 }
 
+// Of each row's event, without its order. A null is the farthest.
+std::vector<Closeness> closeness_of(const Tuples& seen, const expr::Program& by) {
+  if (by.type() == Type::kFloat64)
+    return {std::from_range,
+            seen.evaluate(by) | std::views::transform([](double far) { return Closeness::of(far, -1); })};
+  std::vector<expr::Wide> values(seen.size());
+  by.evaluate(seen.bind(by), values);
+  std::vector<Closeness> all;
+  all.reserve(values.size());
+  for (const expr::Wide value : values) {
+    constexpr auto kExact = static_cast<expr::Wide>(expr::kExactInFloat);
+    if ((value < -kExact || value > kExact) && value != std::numeric_limits<expr::Wide>::max())
+      require_level(seen[Subject::kEvent].reader().plan().request.level, kLevel9,
+                    "picking the closest by integers beyond 2^53");
+    all.push_back({.distance = 0, .whole = value});
+  }
+  return all;
+}
+
 // Works out one near for some pairs. Where a look has no condition its spans are its matches, so in a crowd
 // the count, the sums and the pick all come without a visit to each match.
 class NearFinder {
@@ -165,17 +184,19 @@ class NearFinder {
     if (chunk.to_count)
       for (uint32_t pair : matches.anchors) counts_[pair] += chunk.sign;
     const bool measures = chunk.to_pick && near_.pick == Pick::kClosest;
-    std::vector<double> distances;
+    std::vector<Closeness> measured;
     if (measures || !chunk.to_sum.empty()) {
       const Tuples seen = joined(pairs_, chunk.events, matches, Subject::kEvent);
-      if (measures) distances = seen.evaluate(*near_.closeness);
+      if (measures) measured = closeness_of(seen, *near_.closeness);
       for (size_t sum : chunk.to_sum)
         for (auto [pair, term] : std::views::zip(matches.anchors, seen.evaluate(near_.sums[sum])))
           sums_[sum].add(pair, term, chunk.sign);
     }
-    for (size_t i = 0; chunk.to_pick && i < matches.size(); ++i)
-      offer(Closeness::of(measures ? distances[i] : INFINITY, matches.events[i]),
-            chunk.best[matches.anchors[i]]);
+    for (size_t i = 0; chunk.to_pick && i < matches.size(); ++i) {
+      Closeness event = measures ? measured[i] : Closeness();
+      event.order = matches.events[i];
+      offer(event, chunk.best[matches.anchors[i]]);
+    }
   }
 
   bool offer(const Closeness& event, Closeness& best) const {
@@ -189,8 +210,8 @@ class NearFinder {
   void write_outputs(const Chunk& chunk) {
     Matches picks;
     for (uint32_t pair = 0; pair < chunk.best.size(); ++pair) {
-      const auto [distance, event] = chunk.best[pair];
-      if (event < 0 || !offer({distance, chunk.events.rows()[event]}, picked_[pair])) continue;
+      const auto [distance, event, whole] = chunk.best[pair];
+      if (event < 0 || !offer({distance, chunk.events.rows()[event], whole}, picked_[pair])) continue;
       picks.anchors.push_back(pair);
       picks.events.push_back(event);
     }

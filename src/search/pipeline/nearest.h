@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "expr/number.h"
 #include "search/pipeline/kernels.h"
 
 namespace corrow {
@@ -13,13 +14,16 @@ namespace corrow {
 struct Closeness {
   double distance = INFINITY;  // Never NaN: that counts as infinite.
   int64_t order = -1;
+  expr::Wide whole =
+      0;  // The closeness if it is an integer, which a float could round. `distance` is then 0.
 
   static Closeness of(double distance, int64_t order) {
     return {std::isnan(distance) ? INFINITY : distance, order};
   }
   // Of two that are equally close, the later wins.
   bool beats(const Closeness& other) const {
-    return distance < other.distance || (distance == other.distance && order > other.order);
+    if (distance != other.distance) return distance < other.distance;
+    return whole != other.whole ? whole < other.whole : order > other.order;
   }
 };
 

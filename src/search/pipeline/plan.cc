@@ -143,7 +143,7 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
       request(std::move(parsed)),
       needs(request.needs ? *request.needs : needs_of(request, {&search(), 1})) {
   scope = prompt_scope(search(), *timeline);
-  columns = variants.is_null() ? common_schema(*timeline, scope, needs.reach)
+  columns = variants.is_null() ? common_schema(*timeline, search(), scope, needs.reach)
                                : common_schema(*timeline, variants.get<std::vector<uint32_t>>());
   position_columns = find_position(schema());
   if (variants.is_null()) check_names(*this);
@@ -198,15 +198,18 @@ expr::Program Plan::compile_anew(const Expression& expression) const {
   if (columns.variants.size() == 1)
     return in_run(columns.variants.front(), *columns.variants.front()->schema);
   for (const Timeline::Run* run : columns.in_scope) in_run(run, *run->schema);
-  // Other runs have no prompts, so they may lack what is read of those alone.
-  for (const Timeline::Run* run : columns.variants) {
-    if (std::ranges::contains(columns.in_scope, run)) continue;
-    Schema own = *run->schema;
-    for (const Field& field : schema())
-      if (needs.columns.contains(field.name) && !needs.columns_beyond.contains(field.name))
-        own.push_back(field);
-    in_run(run, own);
-  }
+  // Other runs have no prompts, or no members at all, so they may lack what is read of those alone.
+  auto require = [&](const std::set<std::string>& required, std::span<const Timeline::Run* const> runs) {
+    for (const Timeline::Run* run : runs) {
+      if (std::ranges::contains(columns.in_scope, run)) continue;
+      Schema own = *run->schema;
+      for (const Field& field : schema())
+        if (needs.columns.contains(field.name) && !required.contains(field.name)) own.push_back(field);
+      in_run(run, own);
+    }
+  };
+  require(needs.columns_beyond, columns.of_delayed);
+  require(needs.columns_around, columns.variants);
 
   // A snapshot without events has no columns to check against, and its searches find nothing.
   Schema assumed = schema();

@@ -246,10 +246,14 @@ Edges read_axis_edges(const SpecEntry& axis, const expr::Expression& of) {
       axis.refuse(
           "these edges are too close for a float64 to tell apart. Subtract the first from the axis and from "
           "them.");
-  if (has_bin_finer_than_times(of.root(), edges))
+  if (const std::optional<double> width = uneven_bin_width(of.root(), edges))
     axis.refuse(
-        "a bin is under 1 ns wide, but times are whole nanoseconds. Use wider bins, or a column that has "
-        "the finer times.");
+        std::format("a bin is {:.6g} ns wide, {}but times are whole nanoseconds, so the bins would fill "
+                    "unevenly. Make each "
+                    "bin a whole number of nanoseconds, or at least {} ns. Or bin a column that has the "
+                    "finer times, such as "
+                    "the difference of the clock's ticks.",
+                    *width, *width < 1 ? "which is under 1 ns, " : "", expr::kLeastFreeBinWidth));
   return edges;
 }
 

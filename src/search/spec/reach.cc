@@ -12,6 +12,7 @@
 namespace corrow {
 namespace {
 
+using expr::Op;
 using expr::Subject;
 
 // Where each subject of an expression can lie, measured from one event.
@@ -54,43 +55,91 @@ bool looks_beyond(const expr::NodePtr& node, const expr::Lookup& table) {
                              [&](const expr::NodePtr& operand) { return looks_beyond(operand, table); });
 }
 
+// Stands for `value` where it is taken as a float, and all its digits count.
+expr::Expression as_float(const expr::Expression& value, const expr::Span& use) {
+  return expr::Expression::of(Op::kMax, {value, expr::Expression::of(expr::Number::of(0.0))}, use);
+}
+
+// Adds what `/` divides in `node`, through sums and constant factors.
+void add_dividends(const expr::Node& node, std::vector<expr::NodePtr>& dividends) {
+  const auto is_number = [](const expr::NodePtr& operand) { return operand->op == Op::kNumber; };
+  if (node.op == Op::kDivide && !is_number(node.operands[0])) dividends.push_back(node.operands[0]);
+  const bool scales = (node.op == Op::kDivide && is_number(node.operands[1])) ||
+                      (node.op == Op::kMultiply && std::ranges::any_of(node.operands, is_number));
+  if (scales || node.op == Op::kAdd || node.op == Op::kSubtract || node.op == Op::kNegate)
+    for (const expr::NodePtr& operand : node.operands) add_dividends(*operand, dividends);
+}
+
+// A quotient is a float, and lacks the last digits of a large dividend. These are the dividends whose last
+// digits `node` needs: it takes a quotient's whole part or remainder, or holds two quotients against each
+// other.
+std::vector<expr::NodePtr> dividends_needed_whole(const expr::Node& node) {
+  using enum Op;
+  std::vector<expr::NodePtr> dividends;
+  const bool parts = std::ranges::contains(std::array{kFloor, kInt, kModulo, kFloorDivide}, node.op);
+  if (parts ||
+      std::ranges::contains(std::array{kAdd, kSubtract, kLess, kLessEqual, kEqual, kNotEqual}, node.op))
+    add_dividends(*node.operands[0], dividends);
+  const size_t of_left = dividends.size();
+  if (parts || of_left == 0) return dividends;
+  add_dividends(*node.operands[1], dividends);
+  if (dividends.size() == of_left) dividends.clear();
+  return dividends;
+}
+
 // Goes through each node once, however many expressions share it.
 class Walk {
  public:
+  // Whom an expression's bare names are about.
+  enum Whose : uint8_t { kAnyEvent, kMember, kPrompt };
+
   explicit Walk(Needs& needs) : needs_(needs) {}
 
-  // Those that are `beyond` the prompt go first, and those without `sums` last.
-  void add(const expr::NodePtr& node, bool beyond, bool sums) {
+  // Expressions go in the order of `whose`, and those that are not `evaluated` last.
+  void add(const expr::NodePtr& node, Whose whose, bool evaluated = true, bool in_sum = false) {
     if (!seen_.insert(node.get()).second) return;
-    if (sums && expr::needs_every_digit(node->op)) {
+    if (evaluated && !in_sum && expr::needs_every_digit(node->op)) {
       needs_.sums.emplace_back(node);
-      sums = false;
+      in_sum = true;
     }
-    for (const expr::NodePtr& operand : node->operands) add(operand, beyond, sums);
-    if (node->op != expr::Op::kInput) return;
+    for (const expr::NodePtr& dividend : dividends_needed_whole(*node))
+      if (evaluated && dividends_.insert(dividend.get()).second)
+        needs_.sums.push_back(as_float(expr::Expression(dividend), node->span));
+    for (const expr::NodePtr& operand : node->operands) add(operand, whose, evaluated, in_sum);
+    if (node->op != Op::kInput) return;
     for (const expr::Input& input : node->input.supplied()) {
       if (input.source != expr::Source::kColumn) continue;
       needs_.columns.insert(input.name);
-      if (beyond && input.subject != Subject::kPrompt) needs_.columns_beyond.insert(input.name);
+      if (whose == kPrompt || input.subject == Subject::kPrompt) continue;
+      const bool is_around =
+          whose == kAnyEvent && (input.subject == Subject::kEvent || input.subject == Subject::kOther);
+      (is_around ? needs_.columns_around : needs_.columns_beyond).insert(input.name);
     }
   }
 
  private:
   Needs& needs_;
   std::unordered_set<const expr::Node*> seen_;
+  std::unordered_set<const expr::Node*> dividends_;
 };
 
-// All that the search works out, but for what is about its prompt alone.
-std::vector<expr::Expression> beyond_the_prompt(const SearchRequest& request, const SearchSpec& search) {
-  std::vector used{search.delayed, search.where};
+// What the search works out for events that need be no members.
+std::vector<expr::Expression> around_the_pair(const SearchSpec& search) {
+  std::vector<expr::Expression> used;
   for (const LookSpec& veto : search.vetoes) used.insert(used.end(), {veto.events, veto.where});
   for (const ClassSpec& each : search.classes) used.insert(used.end(), {each.events, each.with, each.where});
   for (const NearSpec& near : search.near) {
     used.insert(used.end(), {near.look.events, near.look.where});
     if (near.closeness) used.push_back(*near.closeness);
-    for (const auto* values : {&near.outputs, &near.sums})
-      for (const NamedValue& each : *values) used.push_back(each.value);
+    for (const NamedValue& each : near.outputs) used.push_back(each.value);
+    for (const NamedValue& each : near.sums) used.push_back(as_float(each.value, each.value.root().span));
   }
+  return used;
+}
+
+// What the search works out for its members, but for what is about its prompt alone.
+std::vector<expr::Expression> of_the_pair(const SearchRequest& request, const SearchSpec& search) {
+  std::vector used{search.delayed, search.where};
   for (const AxisSpec& axis : request.axes) used.push_back(axis.of);
   if (request.weight) used.push_back(*request.weight);
   if (request.output == SearchOutput::kRows && search.window)
@@ -142,28 +191,34 @@ Offsets reach_of(const SearchRequest& request, const SearchSpec& search) {
 Needs needs_of(const SearchRequest& request, std::span<const SearchSpec> searches) {
   Needs needs{.table_reaches = std::vector<Offsets>(searches.front().tables.size())};
   Walk walk(needs);
-  for (const SearchSpec& search : searches) {
+  const std::vector around(std::from_range, searches | std::views::transform(around_the_pair));
+  for (const expr::Expression& each : around | std::views::join)
+    walk.add(each.shared_root(), Walk::kAnyEvent);
+  for (const auto& [search, of_others] : std::views::zip(searches, around)) {
     const Offsets reach = reach_of(request, search);
     needs.reach = hull(needs.reach, reach);
-    const std::vector<expr::Expression> used = beyond_the_prompt(request, search);
-    for (const expr::Expression& each : used) walk.add(each.shared_root(), true, true);
+    std::vector<expr::Expression> used = of_the_pair(request, search);
+    for (const expr::Expression& each : used) walk.add(each.shared_root(), Walk::kMember);
+    used.append_range(of_others);
     for (auto [value, own] : std::views::zip(search.tables, needs.table_reaches))
       if (std::ranges::any_of(used, [&](const expr::Expression& each) {
             return looks_beyond(each.shared_root(), *value.root().table);
           }))
         own = hull(own, reach);
     if (search.quality)
-      for (const Quality::Column& column : search.quality->columns) needs.columns_beyond.insert(column.name);
+      for (const Quality::Column& column : search.quality->columns) needs.columns_around.insert(column.name);
   }
-  if (request.by) walk.add(request.by->shared_root(), false, true);
+  if (request.by) walk.add(request.by->shared_root(), Walk::kPrompt);
   for (const SearchSpec& search : searches) {
-    walk.add(search.prompt.shared_root(), false, true);
+    walk.add(search.prompt.shared_root(), Walk::kPrompt);
     if (request.output == SearchOutput::kRows)
-      for (const NamedValue& defined : search.defined) walk.add(defined.value.shared_root(), false, true);
+      for (const NamedValue& defined : search.defined) walk.add(defined.value.shared_root(), Walk::kPrompt);
   }
   for (const SearchSpec& search : searches)
-    for (const expr::Expression& table : search.tables) walk.add(table.shared_root(), false, false);
-  walk.add(request.probes.volume.shared_root(), false, false);
+    for (const expr::Expression& table : search.tables)
+      walk.add(table.shared_root(), Walk::kPrompt, /*evaluated=*/false);
+  walk.add(request.probes.volume.shared_root(), Walk::kPrompt, /*evaluated=*/false);
+  needs.columns_beyond.insert_range(needs.columns_around);
   return needs;
 }
 

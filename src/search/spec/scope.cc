@@ -250,6 +250,22 @@ void read_scope(const SpecEntry& search, SearchSpec& spec) {
   if (search["quality"].given()) spec.quality = read_quality(search["quality"]);
 }
 
+void refuse_unclear_starts(const Json& request, const Timeline& timeline) {
+  if (timeline.segments.empty() || timeline.segments.front().stored.first_time >= 0) return;
+  const auto refuse_in = [&](const SpecEntry& search) {
+    for (const char* key : {"times", "prompt_times"})
+      for (const SpecEntry times = search[key]; const Json& item : times.list(kMaxRanges))
+        if (item.is_array() && !item.empty() && item[0] == 0)
+          times.refuse(std::format(
+              "this snapshot has negative times, so a start of 0 is unclear. For an open start give {}, its "
+              "first time. To start at the time 0, give \"1970-01-01\".",
+              timeline.segments.front().stored.first_time));
+  };
+  const SpecEntry whole(request, "");
+  refuse_in(whole["search"]);
+  for (const SpecEntry& changes : whole["sweep"].items(SIZE_MAX)) refuse_in(changes);
+}
+
 TimeSet read_run_set(const SpecEntry& entry) {
   std::vector<Interval> runs;
   for (const RunRange& range : read_run_ranges(entry)) runs.push_back({range.first, Nanos{range.last} + 1});

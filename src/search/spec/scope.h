@@ -8,6 +8,10 @@ namespace corrow {
 // scope_of, delayed_scope and quality. Throws kInput.
 void read_scope(const SpecEntry& search, SearchSpec& spec);
 
+// A start of 0 in `times` is both the open start and a time, and the two differ if an event is earlier.
+// Throws kInput if so. `request` is as a client sent it, and may have a sweep.
+void refuse_unclear_starts(const Json& request, const Timeline& timeline);
+
 // Runs, as the key `runs` gives them, though none need exist. Throws kInput.
 TimeSet read_run_set(const SpecEntry& entry);
 // One [start, end], a list of those, or what packed_times() gives. Throws kInput.

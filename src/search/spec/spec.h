@@ -219,6 +219,7 @@ struct Needs {
   std::vector<Offsets> table_reaches;  // The same for those that are looked up in each of SearchSpec::tables.
   std::set<std::string> columns;       // That its expressions read.
   std::set<std::string> columns_beyond;  // Those that it reads of any event but a prompt.
+  std::set<std::string> columns_around;  // Those that it reads of any event but a member.
   std::vector<expr::Expression> sums;    // Their outermost parts whose operator needs every digit.
 };
 
