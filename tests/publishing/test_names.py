@@ -59,8 +59,8 @@ def test_those_who_publish_at_once_get_different_numbers(db, snapshot, dataset, 
         names = list(pool.map(publish, range(10)))
     assert sorted(int(name.partition("@")[2]) for name in names) == [*range(1, 11)]
     for index, name in enumerate(names):
-        listed = snapshot.search(good_runs=f"corrow://{name}").search["runs"]
-        assert listed == [f"1-{index + 1}"]
+        listed = snapshot.search(good_runs=f"corrow://{name}").search["good_runs"]
+        assert listed == {f"1-{index + 1}": None}
 
 
 def test_a_result_holds_its_snapshot_and_its_friends_until_it_is_unpublished(db, snapshot, dataset, user):
