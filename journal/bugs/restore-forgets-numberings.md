@@ -8,4 +8,4 @@ From the list for 0.9.0, B37. A friend and a published result were refused after
 
 **Cost.** A search that compares old versions adds a change to the dataset, once for each run.
 
-**Test.** `test_a_restore_changes_no_verdict`, and the last of `tests/formats/test_numberings.py`.
+**Test.** `test_a_restore_changes_no_verdict`, `tests/faults/test_upgraded_numberings.py`, and the last of `tests/formats/test_numberings.py`.

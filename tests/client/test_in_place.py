@@ -445,3 +445,16 @@ def test_pointers_with_and_without_digests_are_the_same_records(db, site):
     assert later.runs == {1: 2}
     assert records(later.fetch(first.search())) == records([events()])
     assert first.compare(later).unchanged == len(given)
+
+
+@pytest.mark.xfail(strict=True, reason="with `raw_crc32`, the load does not read these records")
+def test_a_replaced_file_is_noticed_if_the_given_crc_covers_only_a_varying_header(db, site, tmp_path):
+    def numbered(edition):
+        raw = [b"%04d" % row + sealed(b"%d" % edition) for row in range(len(events()))]
+        return with_column(events(), "raw", raw)
+
+    db.load(placed(numbered(1), site))
+    site.rename(tmp_path / "old")
+    placed(numbered(2), site)
+    with pytest.raises(corrow.InputError, match="has changed"):
+        everything(db)
