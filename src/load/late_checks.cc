@@ -12,6 +12,7 @@
 #include "membership/upgrade.h"
 #include "snapshots/authors.h"
 #include "snapshots/bulk_read.h"
+#include "snapshots/events.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshot_id.h"
 #include "writing/notes.h"
@@ -88,7 +89,7 @@ std::optional<pb::Numbering> check(Context& context, const Numberings& all, cons
   if (!made || !replaced) return std::nullopt;
   if (version.compared.same_as() != 0) return check_records(context, version.id, version.compared, step);
   if (may_have_same_events(*made, *replaced)) {
-    const pb::Numbering link = kept_numbering(version.replaced);
+    pb::Numbering link = kept_numbering(version.replaced);
     if (!has_own_records(*made)) return link;
     // Without the evidence, an earlier refusal stands.
     if (!version.is_settled) return check_records(context, version.id, link, step);
