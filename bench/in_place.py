@@ -7,7 +7,7 @@ starts from an empty cache, and counts what the disk reads.
 import os
 import zlib
 from argparse import ArgumentParser, Namespace
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from http.client import HTTPConnection
@@ -94,9 +94,9 @@ def fetch_seconds(db: Database, addresses: pa.ChunkedArray, asked: list[int]) ->
     """Adds to `asked` the bytes of each read."""
     read = Roots.read
 
-    def counted(roots: Roots, root: str, ranges: list[Range]) -> memoryview:
+    def counted(roots: Roots, root: str, ranges: list[Range], on_bytes: Callable[[], None]) -> memoryview:
         asked.append(sum(end - start for _, start, end in ranges))
-        return read(roots, root, ranges)
+        return read(roots, root, ranges, on_bytes)
 
     with patch.object(Roots, "read", counted):
         seconds, records = report.timed(lambda: sum(map(len, db.fetch(addresses))))

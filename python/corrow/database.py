@@ -103,6 +103,7 @@ class Database(Connection):
 
     def close(self) -> None:
         self.gateways.close()
+        self.raw_roots.close()
 
     def through(self, node: int) -> "Database":
         """A connection that asks only this node."""

@@ -21,6 +21,7 @@ _PIECE_BYTES = 4 << 20
 _PIECE_RANGES = 64
 _PIECES_AT_FIRST, _PIECES_AT_ONCE = 8, 32  # All at once, none might cross a slow link within the timeout.
 _PATIENCE_SECONDS = 2.0  # Without any answer, before a read is made again. It doubles each time.
+_LOOK_SECONDS = 0.25
 _MOST_FAILURES = 3
 _PAUSE_SECONDS = 0.5
 _FINAL = (Error, PermissionError, IsADirectoryError, NotADirectoryError, FileNotFoundError, EOFError)
@@ -53,31 +54,35 @@ def resolved(roots: Roots, stored: Iterable[pa.Array]) -> Generator[pa.Array, No
     return _Reading(roots, roots.timeout).of(batches)
 
 
-def with_checksums(roots: Roots, columns: pa.RecordBatch) -> pa.RecordBatch:
+def with_checksums(roots: Roots, columns: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
     """These rows, as `pointers.unpacked` gives them, with the CRC-32 and digest of what they point to.
 
-    An upload would blame its node for a long silence or a RetryableError, and start again on another.
+    They come a piece at a time, which shows an upload progress on a slow link. An upload would blame its
+    node for a long silence or a RetryableError, and start again on another.
     """
-    records = (record for each in _Reading(roots, roots.timeout / 4).of([columns]) for record in each)
+    rest = columns.drop_columns(["raw_crc32", pointers.DIGEST.name])
     try:
-        views = (memoryview(record.as_buffer() or b"") for record in records)
-        crcs, digests = zip(*((zlib.crc32(view), pointers.digest_of(view)) for view in views), strict=True)
+        for records in _Reading(roots, roots.timeout / 4).of([columns], at_once=2):
+            views = [memoryview(record.as_buffer() or b"") for record in records]
+            some, rest = rest[: len(views)], rest[len(views) :]
+            some = some.append_column("raw_crc32", pa.array(map(zlib.crc32, views), pa.uint32()))
+            yield some.append_column(
+                pointers.DIGEST, pa.array(map(pointers.digest_of, views), pointers.DIGEST.type)
+            )
     except RetryableError as error:
         raise InputError(str(error)) from None
-    columns = columns.drop_columns(["raw_crc32", pointers.DIGEST.name])
-    columns = columns.append_column("raw_crc32", pa.array(crcs, pa.uint32()))
-    return columns.append_column(pointers.DIGEST, pa.array(digests, pointers.DIGEST.type))
 
 
 class _Reading:
     def __init__(self, roots: Roots, timeout: float) -> None:
         self._roots = roots
         self._timeout = timeout
-        self._answered = time.monotonic()  # When any read last ended well.
+        self._answered = time.monotonic()  # When any read last got bytes.
 
-    def of(self, batches: Iterable[pa.Array | pa.RecordBatch]) -> Generator[pa.Array, None, None]:
+    def of(
+        self, batches: Iterable[pa.Array | pa.RecordBatch], at_once: int = _PIECES_AT_FIRST
+    ) -> Generator[pa.Array, None, None]:
         ahead: deque[_Piece] = deque()
-        at_once = _PIECES_AT_FIRST
         for batch in batches:
             for piece in [_Piece(batch, [])] if isinstance(batch, pa.Array) else self._started(batch):
                 ahead.append(piece)
@@ -147,11 +152,16 @@ class _Reading:
     def _wait(self, tries: list[Future[pa.Array]], began: float, patience: float) -> Future[pa.Array] | None:
         """None once no read at all has answered for that long. So a busy link is not asked twice."""
         while True:
-            left = max(began, self._answered) + patience - time.monotonic()
-            if done := wait(tries, max(left, 0), FIRST_COMPLETED).done:
+            left = max(began, self._answered) + patience - (now := time.monotonic())
+            if done := wait(tries, min(max(left, 0), _LOOK_SECONDS), FIRST_COMPLETED).done:
                 return done.pop()
-            if left <= 0:
+            if (late := time.monotonic() - now) > 2 * _LOOK_SECONDS:  # As under Ctrl-Z. No file is at fault.
+                self._answered = max(began, self._answered) + late
+            elif left <= 0:
                 return None
+
+    def _note_answer(self) -> None:
+        self._answered = time.monotonic()
 
     def _reconnect(self, read: _Read) -> None:
         self._roots.reconnect(pointers.root_and_path(read.records[0].name)[0])
@@ -168,11 +178,11 @@ class _Reading:
                 ranges[-1] = (path, ranges[-1][1], start + length)
             elif length:
                 ranges.append((path, start, start + length))
-        data = self._roots.read(root, ranges)
+        data = self._roots.read(root, ranges, self._note_answer)
         offsets = [0, *accumulate(record.length for record in records)]
         if records[0].crc32 is not None:
             _check(records, data, offsets)
-        self._answered = time.monotonic()
+        self._note_answer()
         buffers = [None, pa.py_buffer(np.array(offsets, np.int32)), pa.py_buffer(data)]
         return pa.Array.from_buffers(pa.binary(), len(records), buffers)
 

@@ -3,7 +3,7 @@
 import os
 import sys
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from itertools import accumulate, groupby, pairwise
 from pathlib import Path
 from typing import Any
@@ -12,7 +12,6 @@ from corrow.errors import InputError
 from corrow.extras import require
 
 Range = tuple[str, int, int]  # A path within a root, and the start and end of some bytes.
-_NO_RANGES = "its server does not give ranges of bytes"
 
 
 def checked_roots(roots: object, base: Path) -> dict[str, str]:
@@ -56,8 +55,13 @@ class Roots:
         with self._lock:
             self._opened.pop(root, None)
 
-    def read(self, root: str, ranges: Sequence[Range]) -> memoryview:
-        """Their bytes end to end, or an EOFError."""
+    def close(self) -> None:
+        """fsspec closes the connections of a file system that is no longer used."""
+        with self._lock:
+            self._opened.clear()
+
+    def read(self, root: str, ranges: Sequence[Range], on_bytes: Callable[[], None]) -> memoryview:
+        """Their bytes end to end, or an EOFError. Over HTTP it calls `on_bytes` whenever some have come."""
         import pyarrow as pa
 
         sizes = [end - start for _, start, end in ranges]
@@ -65,6 +69,16 @@ class Roots:
         rooms = [whole[start:end] for start, end in pairwise(accumulate(sizes, initial=0))]
         if "://" not in (place := self.places[root].removeprefix("file://")):
             _read_folder(place, ranges, rooms)
+        elif place.startswith(("http://", "https://")):
+            from corrow.raw_http import read_all
+
+            system, top = self.open(root)
+            wanted = [
+                (f"{top}/{path}", start, room) for (path, start, _), room in zip(ranges, rooms, strict=True)
+            ]
+            require("fsspec.asyn", "files").sync(
+                system.loop, read_all, system, wanted, self.timeout, on_bytes
+            )
         elif ranges:
             _read_url(*self.open(root), ranges, rooms)
         return whole
@@ -91,28 +105,17 @@ def _read_url(system: Any, top: str, ranges: Sequence[Range], rooms: list[memory
         if isinstance(answer, BaseException):
             raise answer
         if len(answer) != len(room):
-            raise EOFError if len(answer) < len(room) else InputError(_NO_RANGES)
+            raise (
+                EOFError
+                if len(answer) < len(room)
+                else InputError("its server gave more than the range that was asked for")
+            )
         room[:] = answer
 
 
 def _open(root: str, place: str) -> tuple[Any, str]:
-    options: dict[str, Any] = {"skip_instance_cache": True}
-    if place.startswith(("http://", "https://")):
-        options["raise_for_status"] = _require_range
     try:
-        system, top = require("fsspec", "files").url_to_fs(place, **options)
+        system, top = require("fsspec", "files").url_to_fs(place, skip_instance_cache=True)
     except (ImportError, ValueError) as error:
         raise InputError(f"can't open the raw root {root!r}: {error}") from None
     return system, top.removesuffix("/")
-
-
-async def _require_range(response: Any) -> None:
-    """Before the body is read, which would be the whole file."""
-    asked = response.request_info.headers["Range"].replace("=", " ")
-    given = response.headers.get("Content-Range", "")
-    if response.status == 200 or (response.status == 206 and given.split("-")[0] != asked.split("-")[0]):
-        response.close()
-        raise InputError(_NO_RANGES)
-    if response.status in (401, 403, 416):
-        response.close()
-        raise EOFError if response.status == 416 else PermissionError(response.reason)

@@ -4,10 +4,13 @@ import os
 import pickle
 import re
 import threading
+import time
 import zlib
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import count
+from types import SimpleNamespace
 from urllib.parse import unquote
 
 import awkward as ak
@@ -20,6 +23,7 @@ import pyarrow.parquet as pq
 import pytest
 import uproot
 from corrow import fetch, pointers, raw_files
+from corrow.sources import ReadOptions, open_events
 from corrow.wire import Call, encode
 
 from tests.client.samples import SEARCH, SEARCH_TOML, T0, events, with_column
@@ -88,10 +92,16 @@ class Files(BaseHTTPRequestHandler):
         file = server.folder / name
         whole = file.read_bytes() if file.exists() else b""
         status, body = 206, whole[start : last + 1]
-        if manner == "ignores ranges":
+        if manner == "ignores ranges" or (
+            manner == "compresses" and "gzip" in self.headers.get("Accept-Encoding", "")
+        ):
             status, body = 200, whole
         elif manner == "fails" or (manner == "fails once" and tries == 1):
             status, body = 503, b""
+        elif manner == "limits its rate" and tries <= 5:
+            status, body = 429, b""
+        elif manner == "gives parts" and body:
+            body = body[:7]
         elif not body:
             status = 416 if file.exists() else 404
         with server.lock:
@@ -99,8 +109,14 @@ class Files(BaseHTTPRequestHandler):
         self.send_response(status)
         self.send_header("Content-Range", f"bytes {start}-{start + len(body) - 1}/{len(whole)}")
         self.send_header("Content-Length", str(len(body)))
+        self.send_header("Retry-After", "0")
+        if manner == "stores gzip":
+            self.send_header("Content-Encoding", "gzip")
         self.end_headers()
-        self.wfile.write(body)
+        for first in range(len(body)) if manner == "is slow" else ():
+            server.released.wait(0.1)
+            self.wfile.write(body[first : first + 1])
+        self.wfile.write(b"" if manner == "is slow" else body)
 
     def log_message(self, *_):
         pass
@@ -289,6 +305,67 @@ def test_a_read_is_made_again(remote, server, site, monkeypatch, manner):
     remote.load(placed(events(), site))
     server.manners["run 1/1.dat"] = manner
     assert everything(remote) == records([events()])
+
+
+@pytest.mark.parametrize("manner", ["compresses", "stores gzip", "limits its rate", "gives parts"])
+def test_any_sound_server_gives_the_records(remote, server, site, manner):
+    given = placed(events(), site, files=1)
+    server.manners["run 1/0.dat"] = manner
+    remote.load(given.drop_columns("raw_crc32"))
+    server.asked.clear()
+    assert everything(remote) == records([events()])
+
+
+def test_a_slow_server_is_not_silent(remote, server, site):
+    table = events(raw_bytes=50)[:1]
+    remote.load(placed(table, site))
+    server.manners["run 1/0.dat"], remote.raw_roots.timeout = "is slow", 3
+    assert everything(remote) == records([table])
+
+
+def test_a_load_sends_rows_as_their_records_are_read(db, site, monkeypatch):
+    monkeypatch.setattr(raw_files, "_PIECE_BYTES", 200)
+    given = placed(events(), site).drop_columns("raw_crc32")
+    (source,) = open_events(given, ReadOptions.of((), roots=db.raw_roots))
+    assert [*map(len, source.batches())] == [10, 10, 10]
+
+
+def test_a_client_that_stood_still_blames_no_file(remote, server, site, monkeypatch):
+    remote.load(placed(table := events()[:1], site))
+    server.manners["run 1/0.dat"] = "hangs"
+    waits, lost = count(), [0]
+
+    def suspended(*arguments):
+        """It stands still for an hour in each of its first waits."""
+        if next(waits) < 20:
+            lost[0] += 3600
+            return SimpleNamespace(done=())
+        server.released.set()
+        return wait(*arguments)
+
+    monkeypatch.setattr(raw_files, "wait", suspended)
+    monkeypatch.setattr(raw_files, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + lost[0]))
+    assert everything(remote) == records([table])
+
+
+def test_equal_records_need_no_root_to_be_loaded(cluster, dataset, db, site):
+    table = with_column(events(), "raw", [b"pulser"] * 30)
+    with cluster.connect(dataset) as far:
+        far.load(placed(table, site))
+    assert everything(db) == [b"pulser"] * 30
+
+
+def test_names_and_missing_records_as_tools_write_them(db, site):
+    table = events()[:2]
+    given = placed(table, site).to_pandas()
+    nothing = given.assign(
+        **dict.fromkeys(PLACES, np.nan), event=given["event"] + 10, time=given["time"] - 10**9
+    )
+    mixed = given.assign(raw_file=[f" {given['raw_file'][0]} ", ""], raw=[b"", b"stored"])
+    with db.open_run(1) as run:
+        run.append(nothing, until=int(nothing["time"].max()) + 1)
+        run.append(mixed, since=int(given["time"][0]), until=int(given["time"][1]) + 1)
+    assert [each for each in everything(db) if each] == [records([table])[0], b"stored"]
 
 
 @pytest.mark.parametrize(("manner", "said"), [("fails", "503"), ("hangs", "no answer")])

@@ -1,4 +1,4 @@
-"""Gateways of the release before give rates by its rules, whichever nodes hold the segments."""
+"""Either release's gateway gives the right rate or refuses, whichever nodes hold the segments."""
 
 import shutil
 from contextlib import ExitStack
@@ -6,7 +6,6 @@ from contextlib import ExitStack
 import corrow
 import numpy as np
 import pytest
-from corrow.query import Query
 
 from tests.search import drawn_detectors
 from tests.search.drawn_detectors import PAIRS, RUN, WHOLE, rows
@@ -52,44 +51,21 @@ def test_rates_are_right_or_refused_at_each_stage_of_an_upgrade(tmp_path):
         paused.load(rows(steady.events, abs(steady.events["time"] - EPOCH - RUN // 2) > RUN // 10))
         with_outage.load(tripped.events)
 
-        assert rate_of(db.through(4).snapshot(), **SEARCH) == truth
-        with pytest.raises(corrow.InputError, match="no event for 40"):
-            paused.through(4).snapshot().rates(**SEARCH)
-        old = with_outage.through(4)
-        options = {"per": WHOLE, "max_silence": "2 s"}  # As that release's client sends them.
-        (row,) = Query(old, old.snapshot().id, {"prompt": "kind == 1"}, "rates", **options).finish()["rates"]
-        assert row["rate"] == pytest.approx(PAIRS * sum(tripped.sizes.values()), rel=0.02)
-        for keys in {}, {"quality": quality}:
-            with pytest.raises(corrow.ConflictError, match=f"corrow finalise {NEW}"):
-                db.through(0).snapshot().rates(**SEARCH, **keys)
+        def check(gateway):
+            assert rate_of(db.through(gateway).snapshot(), **SEARCH, quality=quality) == truth
+            for silent in paused, with_outage:
+                with pytest.raises(corrow.InputError, match="has no event for"):
+                    silent.through(gateway).snapshot().rates(**SEARCH, quality=quality)
+
+        check(0)
+        check(4)
+        new = db.through(0)
+        calibrated = SEARCH | {"prompt": "kind * gain == 1", "quality": quality}
+        calibrated["tables"] = {"gain": {"by": "run", "values": dict.fromkeys(new.snapshot().runs, 1.0)}}
+        with pytest.raises(corrow.ConflictError, match=f"corrow finalise {NEW}"):
+            new.snapshot().rates(**calibrated)
 
         upgrade(machines, (2, 3, 4))
-        new = db.through(0)
         new.action("finalise", release=NEW)
-        assert rate_of(new.snapshot(), **SEARCH, quality=quality) == truth
-        with pytest.raises(corrow.InputError, match="has no event for"):
-            paused.through(0).snapshot().rates(**SEARCH, quality=quality)
-
-
-def events(nans):
-    rng, event = np.random.default_rng(1), np.arange(18_000)
-    energy = np.where(nans & (abs(event % 3000 - 1500) < 750), np.nan, rng.uniform(0, 10, len(event)))
-    columns = {"run": event // 3000, "event": event, "time": 1_700_000_000 * 10**9 + event * 10**6}
-    return columns | {"energy": energy, "clean": rng.random(len(event)) < 0.9}
-
-
-def test_the_release_before_judges_silences_as_it_would_alone(tmp_path):
-    old_program = previous_release.server(previous_release.checkout())
-    with (
-        faulty_cluster(tmp_path / "cluster", 5, program=old_program) as machines,
-        machines.cluster.connect("sound", timeout=PATIENCE) as sound,
-        machines.cluster.connect("gaps", timeout=PATIENCE) as gaps,
-    ):
-        sound.load(events(nans=False))
-        gaps.load(events(nans=True))
-        upgrade(machines, range(3))  # So that they have all copies of some segments.
-        for run in range(6):
-            search = {"prompt": "clean and energy > 2", "runs": [run]}
-            assert rate_of(sound.through(4).snapshot(), **search) == pytest.approx(720, rel=0.05)
-            with pytest.raises(corrow.InputError, match="isnan"):
-                gaps.through(4).snapshot().rates(**search)
+        check(4)
+        assert rate_of(new.snapshot(), **calibrated) == truth

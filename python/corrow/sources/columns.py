@@ -43,6 +43,12 @@ def to_events(
             and (column.type in (*_TEXT, pa.null()) or _is_bytes(column.type))
         ):
             return column.cast(pa.large_binary()).cast(pa.large_string())
+        if (
+            name == "raw_file" and options.roots and types.is_floating(column.type)
+        ):  # As pandas types no value.
+            if not column.is_null(nan_is_null=True).to_numpy(zero_copy_only=False).all():
+                raise InputError("it must hold the names of files, or else integers")
+            return pa.nulls(len(column), pa.large_string())
         if types.is_float16(column.type) and name in inputs & options.time_inputs():
             return column  # It is widened once its precision has been checked.
         numbers = _converted(column, name in ("time", "saved_time") or name in inputs)

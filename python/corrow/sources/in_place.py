@@ -10,13 +10,11 @@ from corrow import pointers, raw_files
 from corrow.errors import InputError
 from corrow.sources.source import ReadOptions
 
-_BYTES_AT_ONCE = 64 << 20  # Are read for checksums between two batches, which show the cluster progress.
-_RECORDS_AT_ONCE = 4096
 _OF_OWN_CRC = 0x2144DF1C  # The CRC-32 of any record that ends in its own.
 
 
 def is_in_place(schema: pa.Schema) -> bool:
-    """Of what `to_events` gives. Beside a `raw_file` of numbers, the others are ordinary columns too."""
+    """Of what `to_events` gives. Beside a `raw_file` of integers, the others are ordinary columns too."""
     return "raw_file" in schema.names and schema.field("raw_file").type == pa.large_string()
 
 
@@ -27,30 +25,33 @@ def with_pointers(events: pa.RecordBatch, options: ReadOptions) -> Iterator[pa.R
         return
     columns = _checked(events, options)
     others = events.drop_columns([name for name in columns.schema.names if name in events.schema.names])
-    if not len(events) or ("raw_crc32" in events.schema.names and _tell_apart(columns)):
+    if not len(events) or ("raw_crc32" in events.schema.names and not _must_be_read(columns, options)):
         yield others.append_column("raw", pointers.packed(columns))
         return
-    sizes = columns["raw_length"].fill_null(0).to_numpy()
-    shares = (
-        np.cumsum(np.maximum(sizes, _BYTES_AT_ONCE // _RECORDS_AT_ONCE), dtype=np.int64) // _BYTES_AT_ONCE
-    )
-    firsts = np.flatnonzero(np.diff(shares, prepend=-1)).tolist()
-    for first, end in zip(firsts, [*firsts[1:], len(events)], strict=True):
-        assert options.roots is not None
-        try:
-            some = raw_files.with_checksums(options.roots, columns[first:end])
-        except InputError as error:
-            if "raw_crc32" in events.schema.names:
-                error.args = (f"raw_crc32 does not tell these records apart, so they must be read: {error}",)
-            raise
-        yield others[first:end].append_column("raw", pointers.packed(some))
+    assert options.roots is not None
+    try:
+        for some in raw_files.with_checksums(options.roots, columns):
+            yield others[: len(some)].append_column("raw", pointers.packed(some))
+            others = others[len(some) :]
+    except InputError as error:
+        if "raw_crc32" in events.schema.names:
+            error.args = (f"raw_crc32 does not tell these records apart, so they must be read: {error}",)
+        raise
 
 
-def _tell_apart(columns: pa.RecordBatch) -> bool:
-    """Whether the given CRC-32s can stand for the records. Two may be equal by chance, but not three."""
+def _must_be_read(columns: pa.RecordBatch, options: ReadOptions) -> bool:
+    """Whether the given CRC-32s may be blind to the records.
+
+    Two may be equal by chance, but not three. Those records may be the same, so a loader who has no root to
+    read them by is believed.
+    """
     crcs, lengths = (columns[name].to_numpy().astype(np.uint64) for name in ("raw_crc32", "raw_length"))
+    if (crcs == _OF_OWN_CRC).any():
+        return True
     both = np.sort((lengths << 32 | crcs)[lengths > 0])
-    return not ((crcs == _OF_OWN_CRC).any() or (both[2:] == both[:-2]).any())
+    roots = {pointers.root_and_path(name)[0] for name in columns["raw_file"].unique().drop_null().to_pylist()}
+    assert options.roots is not None
+    return bool((both[2:] == both[:-2]).any()) and roots <= options.roots.places.keys()
 
 
 def _checked(events: pa.RecordBatch, options: ReadOptions) -> pa.RecordBatch:
@@ -62,11 +63,12 @@ def _checked(events: pa.RecordBatch, options: ReadOptions) -> pa.RecordBatch:
         raise InputError(f"`set` can neither make nor use {min(used)}, which says where a raw record lies")
     if lacking := {"raw_offset", "raw_length"} - {*given}:
         raise InputError(f"it has raw_file, so it needs {' and '.join(sorted(lacking))} too")
-    names = pc.utf8_rtrim(events["raw_file"], "\0")
+    names = pc.utf8_trim(events["raw_file"], "\0 ")
     names = pc.if_else(pc.equal(names, ""), None, names)  # ROOT and HDF5 have no nulls.
     for name in pc.unique(names).drop_null().to_pylist():
         pointers.root_and_path(name)
     raw = events["raw"] if "raw" in given else pa.nulls(len(events), pa.binary())
+    raw = pc.if_else(pc.and_(names.is_valid(), pc.equal(pc.binary_length(raw), 0)), None, raw)
     if len(both := names.filter(raw.is_valid()).drop_null()):
         raise InputError(f"an event has both `raw` and the raw_file {both[0].as_py()!r}: --skip one of them")
     if pointers.found(raw).any():
