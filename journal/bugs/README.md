@@ -18,6 +18,8 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Live time: tables and cuts
 
+[table-shuts-out-a-module](table-shuts-out-a-module.md)
+
 - [A count covered more time than its live time](b03-count-beyond-live-time.md)
 - [A table's fallback doubled a rate](b14-fallback-for-table.md)
 - [A cell of 0 also took out a table's NaN time](b15-zero-cell-gates-nan.md)

@@ -1,6 +1,7 @@
 #include "live_time/alarm.h"
 
 #include "expr/analysis.h"
+#include "expr/lookup.h"
 #include "expr/suggest.h"
 #include "search/spec/implication.h"
 
@@ -74,6 +75,19 @@ PartTimes times_unneeded(const Plan& plan, const Detector& detector, const PairP
     unneeded.own[part] = shut(detector.fixed(pairs.fixed_inputs(), part));
   }
   return unneeded;
+}
+
+// A column that is a key of the table and no part, if the table also changes with the run or the time, and
+// has a cell that is NaN, 0 or negative. Such a cell may shut out the events of just one value of the column.
+std::optional<std::string> key_beside_parts(const expr::Expression& lookup, const Detector& detector) {
+  const expr::Lookup& table = *lookup.root().table;
+  if (!has_settings(lookup) || (!table.has_nan && table.range.low > 0)) return std::nullopt;
+  for (const expr::NodePtr& key : lookup.root().operands | std::views::take(table.keys.size())) {
+    for (const expr::Input& input : expr::Expression(key).inputs())
+      if (input.name != "run" && input.name != "time" && !std::ranges::contains(detector.names, input.name))
+        return input.name;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -256,6 +270,7 @@ void require_events_in_odd_cells(const Plan& plan, const Detector& detector, con
     if (odd_somewhere.empty()) continue;
     const Expression positive =
         Expression::of(expr::Op::kLess, {Expression::of(expr::Number::of(0.0)), *need.table});
+    const std::optional<std::string> other_key = key_beside_parts(*need.table, detector);
     std::optional<PartTimes> unneeded;
     std::vector<Silence> doubts;
     for (const auto [part, is_allowed] : std::views::enumerate(detector.allows(need.cut))) {
@@ -264,7 +279,20 @@ void require_events_in_odd_cells(const Plan& plan, const Detector& detector, con
             plan, with_values(cut, detector.fixed(detector.inputs(expr::Subject::kEvent), part)), among);
       };
       TimeSet own = is_allowed ? open(need.odd_cell, detector.undeclared(odd_somewhere, part)) : TimeSet();
-      own = times_without(own, open(positive, own));
+      const TimeSet mixed = open(positive, own);
+      if (other_key && !mixed.empty())
+        fail(Fault::kInput,
+             "live time: the table {} is NaN, 0 or negative for some values of {} in {} {}. List that "
+             "column's "
+             "values in `quality.parts`, so that each has its own live time. If all were live, add the lines "
+             "below to `quality`, with [[quiet]] for [[off]].\n{}",
+             expr::quote(need.table->root().table->name), expr::quote(*other_key),
+             detector.text_of(detector.labels[part]), when(mixed.front(), *plan.timeline),
+             as_off(detector, few_that_cover(std::vector(std::from_range,
+                                                         mixed | std::views::transform([&](Interval each) {
+                                                           return Silence{part, each};
+                                                         })))));
+      own = times_without(own, mixed);
       // A part in which such an event can never pass is as one that a cut leaves out.
       if (own.empty() ||
           (open(need.cut, times).empty() && (need.member || !times_open(plan, need.cut, times).empty())))

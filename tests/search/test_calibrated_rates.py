@@ -163,3 +163,25 @@ def test_a_calibration_that_takes_time_out_is_also_reported_as_a_gate(snapshot):
     for second, taken_as in (1.01, {"efficiency"}), (NAN, {"efficiency", "gate"}):
         clauses = json.loads(snapshot.live_time(**SCALED | by_run(1, second)).schema.metadata[b"clauses"])
         assert {each["taken_as"] for each in clauses} == taken_as
+
+
+@pytest.mark.parametrize("cell", [NAN, 0, -1])
+def test_a_table_shuts_out_no_module_unnoticed(db, cell):
+    events = drawn()
+    events["module"] = 1 + events["event"] % 2
+    snapshot = db.load(events, live=LIVE)
+
+    def search(last):
+        values = {(1, 1): 1, (1, 2): 1, (2, 1): 1, (2, 2): last}
+        own = {
+            "tables": {"k": {"by": ["run", "module"], "values": values}},
+            "efficiency": ["k"],
+            "per": "1 d",
+        }
+        return SCALED | own | {"where": "prompt.module == delayed.module"}
+
+    assert snapshot.rates(**search(1.01))["rate"].to_pylist() == pytest.approx([10])
+    with pytest.raises(InputError, match=r"some values of `module`.*`quality.parts`"):
+        snapshot.rates(**search(cell))
+    listed = search(cell) | {"quality": {"longest_gap": "2 s", "parts": {"module": [1, 2]}}}
+    assert snapshot.rates(**listed)["rate"].to_pylist() == pytest.approx([10])

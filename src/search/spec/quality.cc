@@ -94,7 +94,7 @@ Quality::Entry read_entry(const SpecEntry& entry, const Quality& quality) {
   Quality::Entry made{read_named_parts(entry, quality)};
   if (entry["runs"].given()) made.runs = read_run_set(entry["runs"]);
   if (entry["times"].given()) made.times = read_time_set(entry["times"]);
-  if (made.times.empty() && entry["times"].json() != "" && !entry["times"].json().empty())
+  if (made.times.empty() && entry["times"].json() != Json("") && !entry["times"].json().empty())
     entry["times"].refuse(
         "this ends where it starts, so it holds no time. The end is the first time after it.");
   if (!made.parts && !made.runs && !entry["times"].given())
