@@ -78,24 +78,23 @@ void add_live_runs(Context& context, const CatalogView& view, const std::string&
 // confirm. Of the others it has the number of changes, by which a recovery can still tell that it lacks some.
 void add_datasets(Context& context, const CatalogView& view, pb::Reached& reached,
                   pb::Supplement& supplement) {
-  const auto named = last_changed(view, key::kHeads, context.options.names_in_memo);
-  std::set<std::string_view> appended_to;  // A live run is to be compacted from its first batch on.
+  auto named = last_changed(view, key::kHeads, context.options.names_in_memo);
+  std::set<std::string> appended_to;  // A live run is to be compacted from its first batch on.
   for (const auto& job : records_in(view, key::kUntidy)) appended_to.insert(job->as<pb::Untidy>()->dataset());
-  for (const auto& head : records_in(view, key::kHeads)) {
-    const std::string dataset(head->key().substr(key::kHeads.size()));
-    const uint64_t noted = noted_revision(view, dataset);
-    const bool is_named = named.contains(dataset) ||
-                          (appended_to.contains(dataset) && context.tables.latest(view, dataset)->live);
-    if (is_named || noted < head->as<pb::Head>()->revision())
-      add_live_runs(context, view, dataset, noted, reached);
-    if (!is_named) {
-      supplement.set_other_changes(supplement.other_changes() + noted);
-      continue;
-    }
-    (*reached.mutable_revisions())[dataset] = noted;
-    if (const auto last = view.get<pb::Change>(key::change(dataset, noted)))
-      (*supplement.mutable_secrets())[dataset] = last->secret();
+  for (const std::string& dataset : appended_to) {
+    if (context.tables.latest(view, dataset)->live) named.insert(dataset);
   }
+  auto next_named = named.begin();
+  visit_noted(view, [&](std::string_view name, uint64_t latest, const pb::Noted& noted) {
+    const bool is_named = next_named != named.end() && *next_named == name;
+    if (is_named || noted.revision() < latest)
+      add_live_runs(context, view, std::string(name), noted.revision(), reached);
+    if (!is_named) return supplement.set_other_changes(supplement.other_changes() + noted.revision());
+    const std::string& dataset = *next_named++;
+    (*reached.mutable_revisions())[dataset] = noted.revision();
+    if (const auto last = view.get<pb::Change>(key::change(dataset, noted.revision())))
+      (*supplement.mutable_secrets())[dataset] = last->secret();
+  });
 }
 
 void add_tags(const CatalogView& view, size_t most, pb::Supplement& supplement) {

@@ -127,6 +127,16 @@ void put_swap(Transaction& transaction, const RunState& run, const Swap& swap) {
     transaction.put(key::segment(run.id, segment.first_row()), segment);
 }
 
+// Whether saving the run would change nothing. A recovery that awaits its agreement goes over each live run
+// again and again.
+bool is_in_place(const CatalogView& view, const RunState& run, NodeId self) {
+  const auto saved = saved_state(view, run.id);
+  const auto job = view.get<pb::Untidy>(key::untidy(run.id));
+  return saved && saved->version.SerializeAsString() == run.version.SerializeAsString() &&
+         std::ranges::equal(saved->segments, run.segments, {}, &pb::Segment::footer, &pb::Segment::footer) &&
+         some_run_notes(view, run.id).empty() && (!watermark_of(run.version) || (job && job->node() == self));
+}
+
 // Undoes an adoption. A release would be for good, but what is only out of reach may turn up again.
 void forget_object(Transaction& transaction, ObjectId object) {
   cluster::edit_volume(transaction, object.volume, [&](cluster::Volume& volume) {
@@ -391,6 +401,7 @@ void Reinstatement::put_runs(const std::string& dataset, std::span<const RunStat
   std::vector<Part> parts;
   uint64_t rows = 0;
   for (const RunState& run : runs) {
+    if (is_in_place(context_.catalog.view(), run, context_.options.self)) continue;
     std::vector<pb::Segment> saved;
     context_.catalog.view().scan<pb::Segment>(
         key::segments(run.id), [&](const std::string&, const auto& segment) { saved.push_back(*segment); });

@@ -17,13 +17,17 @@ constexpr size_t kNoteBytes = 4 << 20;
 constexpr size_t kNotesInCommit = 32;
 constexpr unsigned kParallelNotes = 8;
 
-// Nothing counts as noted after a write-off, which may have given up any note.
-pb::Noted noted_of(const CatalogView& view, const std::string& dataset) {
-  const auto saved = view.get<pb::Noted>(key::noted(dataset));
-  if (saved && saved->write_off() == last_write_off(view)) return *saved;
+// `saved` may be null. Nothing counts as noted after a write-off, which may have given up any note.
+pb::Noted noted_in(const Record* saved, Kv::Revision write_off) {
+  if (const auto noted = saved ? saved->as<pb::Noted>() : nullptr; noted && noted->write_off() == write_off)
+    return *noted;
   pb::Noted nothing;
-  nothing.set_write_off(last_write_off(view));
+  nothing.set_write_off(write_off);
   return nothing;
+}
+
+pb::Noted noted_of(const CatalogView& view, const std::string& dataset) {
+  return noted_in(view.find(key::noted(dataset)), last_write_off(view));
 }
 
 std::string run_note_key(VersionId id, ObjectId note) {
@@ -246,6 +250,22 @@ uint64_t noted_revision(const CatalogView& view, const std::string& dataset) {
   return noted_of(view, dataset).revision();
 }
 
+// Both kinds of record are in the order of their names, so none is looked up.
+void visit_noted(const CatalogView& view, const NotedVisit& visit) {
+  const Kv::Revision write_off = last_write_off(view);
+  auto [next, end] = view.from(key::noted(""));
+  std::string wanted = key::noted("");
+  const size_t prefix = wanted.size();
+  for (const auto& head : view.from(key::kHeads)) {
+    if (!head->key().starts_with(key::kHeads)) break;
+    const std::string_view dataset = head->key().substr(key::kHeads.size());
+    wanted.replace(prefix, std::string::npos, dataset);
+    while (next != end && (*next)->key() < wanted) ++next;
+    const Record* saved = next != end && (*next)->key() == wanted ? next->get() : nullptr;
+    visit(dataset, head->as<pb::Head>()->revision(), noted_in(saved, write_off));
+  }
+}
+
 void note_changes(Context& context, const std::string& dataset, std::optional<uint64_t> revision,
                   const Persistence& persistence) {
   if (!revision) revision = latest_revision(context.catalog.view(), dataset);
@@ -296,16 +316,12 @@ void try_to_note_changes(Context& context, const std::set<std::string>& datasets
 
 void NoteBacklog::upkeep() {
   const auto before = std::exchange(behind_, {});
-  {
-    const CatalogView view = context_.catalog.view();
-    view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto& head) {
-      const std::string dataset = key.substr(key::kHeads.size());
-      const pb::Noted noted = noted_of(view, dataset);
-      const std::pair place(dataset, noted.revision());
-      if (noted.revision() < head->revision() || !noted.tags())
-        behind_[place] = before.contains(place) ? before.at(place) : Clock::now();
-    });
-  }
+  visit_noted(context_.catalog.view(),
+              [&](std::string_view dataset, uint64_t latest, const pb::Noted& noted) {
+                if (!owes(noted, latest)) return;
+                const std::pair place(std::string(dataset), noted.revision());
+                behind_[place] = before.contains(place) ? before.at(place) : Clock::now();
+              });
   std::set<std::string> overdue;
   for (auto& [place, since] : behind_) {
     if (Clock::now() - since < context_.patience()) continue;

@@ -41,6 +41,10 @@ void keep_note(Context& context, const pb::Note& note, const Persistence& persis
 // The disks have notes of the dataset's changes up to this one.
 uint64_t noted_revision(const CatalogView& view, const std::string& dataset);
 
+// Calls `visit` for each dataset, with the number of its last change.
+using NotedVisit = std::function<void(std::string_view dataset, uint64_t latest, const pb::Noted&)>;
+void visit_noted(const CatalogView& view, const NotedVisit& visit);
+
 // Returns once the disks have notes of the dataset's changes up to `revision`, by default the latest that
 // this node has seen. Cheap if they have. Throws kRetry.
 void note_changes(Context& context, const std::string& dataset, std::optional<uint64_t> revision = {},
