@@ -15,6 +15,13 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 - [A batch that contradicted its run was acknowledged in a shared commit](shared-commit-skips-resend-check.md)
 - [A refused batch came back in a restore](refused-batch-returns.md)
 - [A repair under way went on yielding after a second failure](repair-yields-at-no-tolerance.md)
+- [A reprocessing crashed nodes on recorded time that was not there](reprocessing-reads-missing-time.md)
+- [A saved write ended in an input error](saved-write-is-refused.md)
+- [A trim did not take back an empty batch](trim-leaves-wrong-watermark.md)
+- [A run that was loaded with `saved_time` refused its own file](loaded-saved-time.md)
+- [`runs --lost` missed a friend's earlier additions](losses-of-earlier-parts.md)
+- [A pack of an unchanged run was never freed](pack-of-unchanged-run.md)
+- [Recorded time of over 292 years came out negative](recorded-time-over-292-years.md)
 
 ### Live time: tables and cuts
 

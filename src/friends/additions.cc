@@ -31,6 +31,18 @@ bool is_lost(const CatalogView& view, const Part& part) {
       part.segments, [&](const SegmentInfo& segment) { return is_written_off(view, object_of(segment)); });
 }
 
+// Once the catalog has the request's receipt.
+Json answer_to(Context& context, const std::string& dataset, const std::string& receipt,
+               const Staging& staging, const Uploaded& uploaded) {
+  Json answer =
+      published(context, dataset, receipt,
+                std::vector(std::from_range, uploaded.runs | std::views::transform(&UploadedRun::number)));
+  for (auto&& [report, run] : std::views::zip(answer["runs"].get_ref<Json::array_t&>(), uploaded.runs))
+    report["rows"] = run.rows;
+  note_changes(context, dataset, std::nullopt, staging.persistence());
+  return answer;
+}
+
 // One call, from its upload to its change of the run table.
 class Addition {
  public:
@@ -56,7 +68,7 @@ class Addition {
   }
 
   // Refuses what it can before all is stored.
-  void prepare(Batch& batch) const {
+  void check_columns(const Batch& batch) const {
     if (batch.raw)
       fail(Fault::kInput, "a friend has no raw records: leave the column 'raw' out (--skip raw)");
     for (const Column& column : batch.table.columns) {
@@ -65,7 +77,6 @@ class Addition {
       fail(Fault::kInput, "'{0}' already has a column '{1}': leave yours out (--skip {1}), or rename it",
            of_name_.dataset, name);
     }
-    shape_for_load(batch.table);
   }
 
   Json publish(Staging& staging, const Uploaded& uploaded, ThreadPool& pool) {
@@ -82,12 +93,8 @@ class Addition {
       if (!is_recorded) record(staging);
       with_usage(context_, [&] { commit(staging); }, caller_.working);
     }
-    Json answer = published(context_, dataset_, receipt_,
-                            std::vector(std::from_range, runs_ | std::views::transform(&Run::number)));
-    for (auto&& [report, run] : std::views::zip(answer["runs"].get_ref<Json::array_t&>(), runs_))
-      report["rows"] = run.part.rows;
+    Json answer = answer_to(context_, dataset_, receipt_, staging, uploaded);
     answer["notes"] = notes();
-    note_changes(context_, dataset_, std::nullopt, staging.persistence());
     return answer;
   }
 
@@ -542,16 +549,24 @@ class Addition {
 
 Json add_columns(Context& context, Loads& loads, Snapshots& snapshots, const Caller& caller,
                  const Json& request, const Upload& upload) {
-  Addition addition(context, snapshots, caller, request);
   expr::Derivation derivation(texts_of(request, "set"));
   derivation.keep_nulls();
-  Json answer = loads.store(
-      caller, request, upload, encode_bare_segment,
-      [&](Batch& batch) {
-        derivation.apply(batch.table, std::move(batch.decimals), batch.timestamps);
-        addition.prepare(batch);
-      },
-      std::bind_front(&Addition::publish, &addition));
+  Json answer = write_or_repeat(context, request, [&](bool is_repeat) {
+    std::optional<Addition> addition;
+    if (!is_repeat) addition.emplace(context, snapshots, caller, request);
+    return loads.store(
+        caller, request, upload, is_repeat, encode_bare_segment,
+        [&](Batch& batch) {
+          derivation.apply(batch.table, std::move(batch.decimals), batch.timestamps);
+          if (addition) addition->check_columns(batch);
+          shape_for_load(batch.table);
+        },
+        [&](Staging& staging, const Uploaded& uploaded, ThreadPool& pool) {
+          return addition
+                     ? addition->publish(staging, uploaded, pool)
+                     : answer_to(context, dataset_of(request), receipt_key_of(request), staging, uploaded);
+        });
+  });
   Json& notes = *answer.emplace("notes", Json::array()).first;
   for (std::string& note : derivation.notes()) notes.push_back(std::move(note));
   return answer;

@@ -36,8 +36,11 @@ std::vector<Part> parts_of(const CatalogView& view, VersionId id) {
   std::vector writes(std::from_range, version_of(view, id)->addition().earlier());
   writes.push_back(id.write);
   std::vector<Part> parts;
-  for (const uint64_t write : writes)
-    parts.emplace_back(write, *version_of(view, {write, id.run}), segments_of(view, {write, id.run}));
+  for (const uint64_t write : writes) {
+    const auto version = version_of(view, {write, id.run});
+    if (version->freed()) fail(Fault::kRetry, "a version of a friend's run {} has just expired", id.run);
+    parts.emplace_back(write, *version, segments_of(view, {write, id.run}));
+  }
   return parts;
 }
 

@@ -31,7 +31,7 @@ struct Part {
   std::vector<SegmentInfo> segments;
 };
 
-// All that make up a version of a friend's run, the oldest first.
+// All that make up a version of a friend's run, the oldest first. Throws kRetry if one has been freed.
 std::vector<Part> parts_of(const CatalogView& view, VersionId id);
 
 // The write of the version of the run that the part was added to, in the dataset `of`. 0 if a restore may

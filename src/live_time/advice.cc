@@ -17,10 +17,11 @@ std::string toml_key(const std::string& name) {
 
 std::string when(Interval times, const Timeline& timeline) {
   using namespace std::chrono;
-  return std::format("for {:.6g} s, from {:%FT%T} in run {}",
-                     static_cast<double>(times.end - times.start) / 1e9,
-                     floor<milliseconds>(sys_time<nanoseconds>(nanoseconds(times.start))),
-                     RunStarts(timeline).run_at(times.start));
+  return std::format(
+      "for {:.6g} s, from {:%FT%T} in run {}",
+      static_cast<double>(static_cast<uint64_t>(times.end) - static_cast<uint64_t>(times.start)) / 1e9,
+      floor<milliseconds>(sys_time<nanoseconds>(nanoseconds(times.start))),
+      RunStarts(timeline).run_at(times.start));
 }
 
 std::string as_off(const Detector& detector, std::span<const Silence> silences) {

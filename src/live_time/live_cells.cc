@@ -30,7 +30,16 @@ LiveCells::LiveCells(const Plan& plan, const TimeSet& allowed)
     choose_intervals(*plan.request.per);
     cut_at_intervals();
   }
-  for (Cell& cell : cells_) scope_time_ += cell.total = total_time(cell.times);
+  for (Wide all = 0; Cell& cell : cells_) {
+    for (const Interval& each : cell.times) all += Wide{each.end} - each.start;
+    if (all > kAllTime.end)
+      fail(
+          Fault::kInput,
+          "run {} brings the recorded time to over 292 years. Narrow `times`, or reprocess it with the right "
+          "'live'.",
+          cell.run);
+    scope_time_ += cell.total = total_time(cell.times);
+  }
   scope_time_ = probes.scope_time.value_or(scope_time_);
   for (Cell& cell : cells_)
     cell.probes =

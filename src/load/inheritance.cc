@@ -121,7 +121,9 @@ void Inheritance::fill_addresses(Table& events, const Table& saved) {
   std::vector<Nanos>& stated = found.stated;
   stated.assign_range(saved_times != nullptr ? saved_times->values<Nanos>() : times);
   if (saved_times != nullptr) stated_.from = saved_times->field.name == kSavedTime ? kColumn : kBeforeSet;
-  if (stated_.from == kBeforeSet && !after_set_) after_set_.emplace(stated_).from = kAfterSet;
+  // A `saved_time` that the run stores may be from before the run's first version.
+  if ((stated_.from == kBeforeSet || (stated_.from == kColumn && events.find(kSavedTime))) && !after_set_)
+    after_set_.emplace(stated_).from = kAfterSet;
 
   EventNumbers numbers(events);
   for (size_t index = 0; index < versions_.size() && !is_out_of_reach_ &&

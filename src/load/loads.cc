@@ -84,6 +84,18 @@ void refuse_leap_seconds(const Json& request, std::span<const UploadedRun> runs)
   }
 }
 
+Json repeat_trim(Context& context, const Json& request) {
+  const std::string dataset = dataset_of(request);
+  const std::string receipt = receipt_key_of(request);
+  const std::array runs{number_of(request, "run")};
+  Json answer = published(context, dataset, receipt, runs);
+  if (table_after(context, context.catalog.view(), dataset, receipt, runs)->find(runs[0])->span.end >
+      time_of(request, "until"))
+    fail_reused();
+  note_changes(context, dataset);
+  return answer;
+}
+
 // Such a column stays as it is when two events of one time change places.
 void refuse_keys_from_rows(const Key& key, const expr::Derivation& derivation) {
   for (const std::string& name : key) {
@@ -118,35 +130,36 @@ void Loads::upkeep() {
   memory_.segments.expire(longest);
 }
 
-Json Loads::trim(const Caller& caller, const Json& request) {
-  const std::string dataset = dataset_of(request);
-  const std::string receipt = receipt_key_of(request);
-  bool done = false;
-  context_.catalog.transact([&](Transaction& transaction) { done = is_done(transaction, receipt); });
-  if (done) {
-    const std::array runs{number_of(request, "run")};
-    Json answer = published(context_, dataset, receipt, runs);
-    if (table_after(context_, context_.catalog.view(), dataset, receipt, runs)->find(runs[0])->span.end >
-        time_of(request, "until"))
-      fail_reused();
-    note_changes(context_, dataset);
-    return answer;
-  }
-  if (caller.quota > 0) {
-    const auto slot = take_slot();
-    check_live_trim(context_, caller, request);
-  }
-  Trimming trimming = plan_trim(context_, request);
-  trimming.request["message"] = request.value("message", Json());
-  return run(caller, trimming.request, trimming.upload, true, trimming.base);
+Json Loads::load(const Caller& caller, const Json& request, const Upload& upload) {
+  return write_or_repeat(context_, request,
+                         [&](bool is_repeat) { return run(caller, request, upload, false, is_repeat); });
 }
 
-Json Loads::store(const Caller& caller, const Json& request, const Upload& upload, Encoder* encoder,
-                  const std::function<void(Batch&)>& prepare,
+Json Loads::reprocess(const Caller& caller, const Json& request, const Upload& upload) {
+  return write_or_repeat(context_, request,
+                         [&](bool is_repeat) { return run(caller, request, upload, true, is_repeat); });
+}
+
+Json Loads::trim(const Caller& caller, const Json& request) {
+  context_.catalog.sync();
+  return write_or_repeat(context_, request, [&](bool is_repeat) {
+    if (is_repeat) return repeat_trim(context_, request);
+    if (caller.quota > 0) {
+      const auto slot = take_slot();
+      check_live_trim(context_, caller, request);
+    }
+    Trimming trimming = plan_trim(context_, request);
+    trimming.request["message"] = request.value("message", Json());
+    return run(caller, trimming.request, trimming.upload, true, false, trimming.base);
+  });
+}
+
+Json Loads::store(const Caller& caller, const Json& request, const Upload& upload, bool is_repeat,
+                  Encoder* encoder, const std::function<void(Batch&)>& prepare,
                   const std::function<Json(Staging&, const Uploaded&, ThreadPool&)>& publish) {
   const auto slot = take_slot();
   Staging staging(stagings_, caller, dataset_of(request), receipt_key_of(request));
-  Intake intake(context_, pool_, memory_, staging, /*dry_run=*/false, {}, encoder);
+  Intake intake(context_, pool_, memory_, staging, /*dry_run=*/is_repeat, {}, encoder);
   receive(upload, [&](Batch batch) {
     prepare(batch);
     intake.add(std::move(batch));
@@ -156,17 +169,19 @@ Json Loads::store(const Caller& caller, const Json& request, const Upload& uploa
 }
 
 Json Loads::run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess,
-                std::shared_ptr<const RunTable> base) {
+                bool is_repeat, std::shared_ptr<const RunTable> base) {
   const std::string dataset = dataset_of(request);
   const std::vector<std::string> steps = texts_of(request, "set");
   expr::Derivation derivation(steps, texts_of(request, "widened"));
+  const bool survey = flag_of(request, "survey");
+  const bool dry_run = survey || flag_of(request, "dry_run");
   const LoadRequest load{dataset,
                          receipt_key_of(request),
                          reprocess,
                          live_intervals_of(request),
                          Present(request),
                          Consent(request),
-                         base != nullptr,
+                         base ? optional_time_of(request, "until") : std::nullopt,
                          revision_of(request),
                          dataset_revision_of(request),
                          runs_beside(request),
@@ -177,25 +192,24 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
                                                : "load",
                                    request),
                          Copies(context_.catalog.view(), request),
-                         flag_of(request, "pointers")};
+                         flag_of(request, "pointers"),
+                         is_repeat && !dry_run};
   const std::optional<Nanos> time_step = optional_time_of(request, "time_step");
-  const bool survey = flag_of(request, "survey");
-  const bool dry_run = survey || flag_of(request, "dry_run");
   const auto slot = take_slot();
 
   context_.catalog.sync();
   if (!base) base = context_.tables.latest(context_.catalog.view(), load.dataset);
-  refuse_friend(context_.catalog.view(), *base);
+  if (!load.is_repeat) refuse_friend(context_.catalog.view(), *base);
   Staging staging(stagings_, caller, dataset, load.receipt);
   if (load.trims) staging.allow_the_reserve();
   // The events of a trim or a copy have been saved before, so their numbers and times are right.
   const bool are_known = load.trims || load.copies;
-  const Key key = are_known ? Key{"event"} : load.key.value_or(base->key);
+  const Key key = are_known || load.is_repeat ? Key{"event"} : load.key.value_or(base->key);
   Replaced replaced{.rule = {.key = key, .step = caller.working},
                     .trusts_numbers = load.consent.trust_numbers};
   if (!are_known)
     replaced.rule.is_measured = [&](const std::string& name) { return !derivation.comes_from_row(name); };
-  if (reprocess && !survey) {
+  if (reprocess && !survey && !load.is_repeat) {
     replaced.history = [this, dataset, revision = base->revision](uint32_t run) {
       return context_.histories.kept(context_.catalog.view(), dataset, run, revision);
     };
@@ -204,12 +218,19 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
     };
   }
   // A try that follows a saved one is only compared with that, and needs no room.
-  const bool is_repeat = context_.catalog.view().find(load.receipt) != nullptr;
   Intake intake(context_, pool_, memory_, staging, dry_run || is_repeat, std::move(replaced));
+  std::optional<bool> stores_saved_time;  // All runs of an upload have the same columns.
+  const auto is_stored = [&](uint32_t run) {
+    if (!stores_saved_time) {
+      stores_saved_time = has_saved_time(context_.catalog.view(), *base, run) &&
+                          !std::ranges::contains(load.consent.drop_columns, kSavedTime);
+    }
+    return *stores_saved_time;
+  };
   receive(upload, [&](Batch batch) {
     Table saved;
     if (reprocess && !are_known) {
-      saved = derive_with_saved_times(derivation, batch, !steps.empty());
+      saved = derive_with_saved_times(derivation, batch, !steps.empty(), is_stored);
     } else {
       derivation.apply(batch.table, std::move(batch.decimals), batch.timestamps);
     }

@@ -11,17 +11,13 @@ class Loads {
  public:
   Loads(Context& context, Stagings& stagings);
 
-  Json load(const Caller& caller, const Json& request, const Upload& upload) {
-    return run(caller, request, upload, false);
-  }
-  Json reprocess(const Caller& caller, const Json& request, const Upload& upload) {
-    return run(caller, request, upload, true);
-  }
+  Json load(const Caller& caller, const Json& request, const Upload& upload);
+  Json reprocess(const Caller& caller, const Json& request, const Upload& upload);
   Json trim(const Caller& caller, const Json& request);
   // Stores an upload as a load does, once `prepare` has made events of each batch. The rest is up to
-  // `publish`.
-  Json store(const Caller& caller, const Json& request, const Upload& upload, Encoder* encoder,
-             const std::function<void(Batch&)>& prepare,
+  // `publish`. A repeat stores nothing.
+  Json store(const Caller& caller, const Json& request, const Upload& upload, bool is_repeat,
+             Encoder* encoder, const std::function<void(Batch&)>& prepare,
              const std::function<Json(Staging&, const Uploaded&, ThreadPool&)>& publish);
   // Call it regularly.
   void upkeep();
@@ -29,7 +25,7 @@ class Loads {
  private:
   std::shared_ptr<void> take_slot();
   // `base` is the table whose runs are replaced; by default the latest.
-  Json run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess,
+  Json run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess, bool is_repeat,
            std::shared_ptr<const RunTable> base = nullptr);
 
   Context& context_;

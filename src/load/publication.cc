@@ -87,8 +87,8 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
   for (const UploadedRun& run : uploaded.runs) {
     const size_t index = std::ranges::lower_bound(all, run.events, {}, &UploadedRun::events) - all.begin();
     std::optional<std::vector<Interval>> declared;
-    bool fits = request.trims;
-    const RunTable::Entry* old = base.find(run.number);
+    bool fits = request.trims.has_value();
+    const RunTable::Entry* old = request.is_repeat ? nullptr : base.find(run.number);
     const CatalogView view = context.catalog.view();
     const auto replaced = old != nullptr ? version_of(view, old->id) : nullptr;
     const Copy* copy = request.copies.of(run.number);
@@ -97,7 +97,8 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
       declared = copy->recorded;
     } else if (request.live) {
       declared = std::move(shares[index]);
-    } else if (replaced && replaced->declared() && request.reprocess) {
+    } else if (replaced && replaced->declared() && request.reprocess && !replaced->freed()) {
+      // One that was freed during the upload has been replaced too, which plan() will find.
       InheritedTime kept = inherit_recorded(recorded_of(view, old->id, *replaced), old->span, run);
       declared = std::move(kept.recorded);
       fits = kept.fits;
@@ -134,6 +135,7 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
   }
   check_disjoint(candidates_, &Candidate::span,
                  [](const Candidate& candidate) { return candidate.run.number; });
+  if (request.is_repeat) return;
   request.present.refuse_future(context, candidates_.back().run.number, candidates_.back().span.end,
                                 base.watermark);
   if (const Candidate& first = candidates_.front(); !request.trims && !request.copies)
@@ -157,16 +159,22 @@ void Publication::transact(const std::function<void(Transaction&)>& body) {
 }
 
 // What the upload leaves out, its raw records or its recorded time, is no difference.
-bool Publication::has_same_digests(const Candidate& candidate, const CatalogView& view, VersionId id) const {
-  const auto saved = version_of(view, id);
+bool Publication::has_same_digests(const Candidate& candidate, const CatalogView& view,
+                                   const RunTable::Entry& entry) const {
+  const auto saved = version_of(view, entry.id);
   const pb::Version& given = candidate.version;
   // The same pointers may have come without their digests, as all did before release 0.10.0.
   const bool may_have_same_records = !has_raw_ || given.raw_digest() == saved->raw_digest() ||
                                      (!request_.reprocess && request_.has_pointers &&
                                       given.raw_digest() != 0 && given.raw_bytes() != saved->raw_bytes());
+  // An empty batch may have lengthened the run without recording any time.
+  const bool has_same_span = request_.trims
+                                 ? entry.span.end <= *request_.trims
+                                 : !request_.live || !request_.reprocess || entry.span == candidate.span;
   return std::cmp_equal(given.rows(), rows_of(*saved).value_or(given.rows())) &&
          given.fields_digest() == saved->fields_digest() && may_have_same_records &&
-         (!request_.live || saved->freed() || candidate.recorded == recorded_of(view, id, *saved)) &&
+         (!request_.live || saved->freed() || candidate.recorded == recorded_of(view, entry.id, *saved)) &&
+         has_same_span &&
          // A reprocessing may do no more than vouch for the recorded time.
          (!request_.live || !request_.reprocess || request_.trims || is_vouched(*saved));
 }
@@ -196,7 +204,7 @@ void Publication::examine_saved() {
   for (const Candidate& candidate : candidates_) {
     const RunTable::Entry* saved = table->find(candidate.run.number);
     if (saved == nullptr || examined_.contains(saved->id) ||
-        !has_same_digests(candidate, context_.catalog.view(), saved->id))
+        !has_same_digests(candidate, context_.catalog.view(), *saved))
       continue;
     const std::vector<SegmentInfo> segments = segments_of(context_.catalog.view(), saved->id);
     const Losses losses = losses_in(context_, segments);
@@ -270,7 +278,7 @@ Publication::Plan Publication::plan(Transaction& transaction, const RunTable& ta
     }
     const RunTable::Entry* saved = table.find(run);
     if (saved != nullptr && !request_.copies &&
-        has_same_digests(candidate, transaction.unguarded(), saved->id)) {
+        has_same_digests(candidate, transaction.unguarded(), *saved)) {
       const auto examined = examined_.find(saved->id);
       if (examined == examined_.end()) fail(Fault::kRetry, "run {} keeps changing", run);
       if (examined->second.losses.any()) check_restores(run, examined->second.losses);
@@ -312,9 +320,10 @@ void Publication::check_same_upload() const {
   const auto table = table_after(context_, context_.catalog.view(), request_.dataset, request_.receipt, runs);
   for (const Candidate& candidate : candidates_) {
     const RunTable::Entry* saved = table->find(candidate.run.number);
-    if (saved == nullptr || !has_same_digests(candidate, context_.catalog.view(), saved->id)) fail_reused();
-    if (version_of(context_.catalog.view(), saved->id)->freed()) continue;
+    if (saved == nullptr || !has_same_digests(candidate, context_.catalog.view(), *saved)) fail_reused();
     const std::vector<SegmentInfo> segments = segments_of(context_.catalog.view(), saved->id);
+    // Asked second, since a version is marked before it loses a segment.
+    if (version_of(context_.catalog.view(), saved->id)->freed()) continue;
     if (!has_same_records(candidate, segments)) fail_reused();
   }
 }

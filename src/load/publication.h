@@ -15,7 +15,7 @@ struct LoadRequest {
   std::optional<std::vector<Interval>> live;
   Present present;
   Consent consent;
-  bool trims = false;               // `live` is what a trim leaves of the saved recorded time.
+  std::optional<Nanos> trims;       // At this time. `live` is what that leaves of the saved recorded time.
   Kv::Revision ordered = 0;         // The catalog's, before the first try.
   std::optional<uint64_t> seen;     // The dataset's revision then, which counts instead.
   std::vector<UploadedRun> beside;  // Runs that other uploads bring along with these: only their times.
@@ -23,6 +23,7 @@ struct LoadRequest {
   pb::Author author;
   Copies copies;
   bool has_pointers = false;
+  bool is_repeat = false;  // It is only compared with the earlier try that was saved.
 };
 
 // Decides what an upload does to the run table, and makes that one change.
@@ -58,7 +59,8 @@ class Publication {
   bool offer(Transaction& transaction, uint64_t write) const;
   void publish_alone(Staging& staging, const AgreedTime& time);
   void transact(const std::function<void(Transaction&)>& body);
-  bool has_same_digests(const Candidate& candidate, const CatalogView& view, VersionId id) const;
+  bool has_same_digests(const Candidate& candidate, const CatalogView& view,
+                        const RunTable::Entry& entry) const;
   bool has_same_records(const Candidate& candidate, std::span<const SegmentInfo> saved) const;
   void examine_saved();
   void check_edges(const CatalogView& view, const RunTable& table, const UploadedRun& run) const;

@@ -59,6 +59,13 @@ std::vector<std::vector<Interval>> share_recorded(std::span<const Interval> decl
 }
 
 InheritedTime inherit_recorded(std::vector<Interval> declared, Interval span, const UploadedRun& run) {
+  if (declared.empty()) {
+    fail(Fault::kInput,
+         "run {} has recorded no time, so its events would lie beyond that. Say when the detector was on, "
+         "with "
+         "'live' (--live START END)",
+         run.number);
+  }
   const Inherited found = run.compared.value_or(Inherited());
   const bool has_same_numbers = found.is_whole && !found.gains && !found.loses;
   const bool moved_alike = found.moves.size() == 1 && (has_same_numbers || !found.mismatch);

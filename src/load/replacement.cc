@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "load/saved_time.h"
 #include "snapshots/request.h"
 
 namespace corrow::dataset {
@@ -144,6 +145,8 @@ std::optional<std::string> Replacement::objection(const Consent& consent) const 
     reasons.push_back(std::format(
         "it would lose the columns {}; include them, or name them in 'drop_columns' (--drop-columns)",
         joined(unnamed, ", ")));
+    if (std::ranges::contains(unnamed, kSavedTime))
+      reasons.back() += ". 'saved_time' is kept only if the upload's first run has it stored";
   }
   if (dropped_records_ != 0U && !std::ranges::contains(consent.drop_columns, std::string_view("raw"))) {
     reasons.push_back(

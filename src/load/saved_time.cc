@@ -6,10 +6,12 @@
 #include "base/error.h"
 #include "base/plain.h"
 #include "snapshots/events.h"
-#include "snapshots/run_table.h"
 
 namespace corrow::dataset {
 namespace {
+
+// No stored column can have this name.
+constexpr std::string_view kParked = "parked\ttime";
 
 // Nullopt unless it holds integers.
 std::optional<Column> as_times(const Column& column) {
@@ -27,19 +29,31 @@ std::optional<Column> as_times(const Column& column) {
 }
 
 Column no_saved_times(size_t rows) {
-  Column times{{std::string(kSavedTime), Type::kInt64}, Bytes(rows * sizeof(Nanos), 0)};
+  Column times{{std::string(kParked), Type::kInt64}, Bytes(rows * sizeof(Nanos), 0)};
   std::ranges::fill(times.values<Nanos>(), kNoWatermark);
   return times;
 }
 
 }  // namespace
 
-Table derive_with_saved_times(expr::Derivation& derivation, Batch& batch, bool has_steps) {
+bool has_saved_time(const CatalogView& view, const RunTable& table, uint32_t run) {
+  const RunTable::Entry* saved = table.find(run);
+  return saved != nullptr &&
+         std::ranges::contains(schema_of(*version_of(view, saved->id)), kSavedTime, &Field::name);
+}
+
+Table derive_with_saved_times(expr::Derivation& derivation, Batch& batch, bool has_steps,
+                              const std::function<bool(uint32_t run)>& is_stored) {
   Table& table = batch.table;
   const Column* time = has_steps ? table.find("time") : nullptr;
   std::optional<Column> times = time != nullptr ? as_times(*time) : std::nullopt;
   derivation.apply(table, std::move(batch.decimals), batch.timestamps);
-  if (const Column* stated = table.find(kSavedTime)) {
+  const Column* stated = table.find(kSavedTime);
+  const Column* run = stated != nullptr && table.rows > 0 ? table.find("run") : nullptr;
+  if (const auto runs = run != nullptr ? as_times(*run) : std::nullopt;
+      runs && is_stored(static_cast<uint32_t>(runs->values<Nanos>()[0]))) {
+    if (auto given = as_times(*stated)) times = std::move(given);
+  } else if (stated != nullptr) {
     times = as_times(*stated);
     if (!times) {
       fail(Fault::kInput,
@@ -81,7 +95,7 @@ void park_saved(Table& events, const Table& saved) {
 }
 
 Table unpark_saved(Table events, bool has_prints) {
-  if (events.find(kSavedTime) != nullptr) {
+  if (events.find(kParked) != nullptr) {
     std::rotate(events.columns.end() - (has_prints ? 3 : 2), events.columns.end() - 1, events.columns.end());
     return events;
   }

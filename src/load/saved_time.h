@@ -2,6 +2,7 @@
 
 #include "base/api.h"
 #include "expr/derive.h"
+#include "snapshots/run_table.h"
 
 namespace corrow::dataset {
 
@@ -13,10 +14,14 @@ Column prints_column(std::span<const uint64_t> prints);
 // Null if `saved` has none.
 const Column* saved_times_in(const Table& saved);
 
+// Whether the table has that run, with a stored column `saved_time`, as a load or an append leaves one.
+bool has_saved_time(const CatalogView& view, const RunTable& table, uint32_t run);
+
 // Applies a reprocessing's steps, and returns what else the batch says about its events' saved times. That is
-// its `saved_time`, which it loses; or its `time` before the steps; or no column. The column keeps its name,
-// and holds int64. Throws kInput.
-Table derive_with_saved_times(expr::Derivation& derivation, Batch& batch, bool has_steps);
+// its `saved_time`, which it loses unless that `is_stored` for its first row's run; or its `time` before the
+// steps; or no column. The column keeps its name, and holds int64. Throws kInput.
+Table derive_with_saved_times(expr::Derivation& derivation, Batch& batch, bool has_steps,
+                              const std::function<bool(uint32_t run)>& is_stored);
 
 // The columns of `saved` ride along as the last ones while rows are sorted. This takes them off again.
 Table split_off_saved(Table& events, size_t columns);

@@ -240,7 +240,11 @@ void Staging::store_pack(RawRecords records, Table& events, size_t first_row) {
         write_pack(context_, {dataset_, write_}, events, first_row, records, persistence_);
     return pack ? std::vector{*pack} : std::vector<ObjectId>();
   };
-  store(write, {std::from_range, runs_of(events).subspan(first_row, records.size())});
+  // A pack is freed through the addresses that lead to it, so a run without a record in it must not keep it.
+  std::set<uint32_t> runs;
+  for (const auto [run, record] : std::views::zip(runs_of(events).subspan(first_row), records))
+    if (record) runs.insert(runs.end(), run);
+  store(write, runs);
 }
 
 // Each pack has a commit of its own, or the first could outlast its grace period while the others are

@@ -88,8 +88,11 @@ Trimming plan_trim(Context& context, const Json& request) {
   }
   if (segments.empty() || segments.front().first_time >= until || live.empty())
     fail(Fault::kInput, "run {} has recorded no event before {}, so nothing would be left of it", run, until);
-  Json reprocessing = {
-      {"dataset", dataset}, {"live", std::move(live)}, {"drop_events", true}, {"trust_numbers", true}};
+  Json reprocessing = {{"dataset", dataset},
+                       {"until", until},
+                       {"live", std::move(live)},
+                       {"drop_events", true},
+                       {"trust_numbers", true}};
   for (const char* key : {"request", "revision", "dataset_revision"}) {
     if (has(request, key)) reprocessing[key] = request[key];
   }

@@ -38,6 +38,15 @@ std::string word_of(const Json& request, const char* key) {
   return word;
 }
 
+// That an earlier try of the request got, or 0. A restore brings back its change, but not its receipt.
+uint32_t number_given(const CatalogView& view, const std::string& name, uint64_t request) {
+  for (uint64_t revision = latest_revision(view, name); revision > 0; --revision) {
+    const auto change = change_at(view, name, revision);
+    if (change->has_published() && change->published().request() == request) return change->runs(0).version();
+  }
+  return 0;
+}
+
 // One version, from its upload to its change. Its run is drawn at random, so that it can be stored before it
 // has a number, and those who publish at once need not start again.
 class NewVersion {
@@ -107,7 +116,7 @@ class NewVersion {
     const auto commit = [&](Transaction& transaction) {
       const auto table = context_.tables.latest(transaction, name_);
       const bool has_receipt = is_done(transaction, receipt_);
-      number = number_given(transaction.unguarded(), *table);
+      number = number_given(transaction.unguarded(), name_, published_.request());
       if (number != 0) return;
       if (has_receipt) fail_reused();
       check_name(*table);
@@ -133,16 +142,6 @@ class NewVersion {
   void check_name(const RunTable& table) const {
     if (table.exists() && !table.is_published)
       fail(Fault::kInput, "'{}' is a dataset, so publish under another name", name_);
-  }
-
-  // That an earlier try got, or 0. A restore brings back its change, but not its receipt.
-  uint32_t number_given(const CatalogView& view, const RunTable& table) const {
-    for (uint64_t revision = table.revision; revision > 0; --revision) {
-      const auto change = change_at(view, name_, revision);
-      if (change->has_published() && change->published().request() == published_.request())
-        return change->runs(0).version();
-    }
-    return 0;
   }
 
   void hold(Transaction& transaction) const {
@@ -215,9 +214,19 @@ std::string addresses_in(const Context& context, std::span<const SegmentInfo> se
 Json publish(Context& context, Loads& loads, Snapshots& snapshots, const Caller& caller, const Json& request,
              const Upload& upload) {
   context.catalog.sync();
-  NewVersion version(context, snapshots, caller, request);
-  return loads.store(caller, request, upload, nullptr, std::bind_front(&NewVersion::prepare, &version),
-                     std::bind_front(&NewVersion::publish, &version));
+  return write_or_repeat(context, request, [&](bool is_repeat) -> Json {
+    if (!is_repeat) {
+      NewVersion version(context, snapshots, caller, request);
+      return loads.store(caller, request, upload, false, nullptr,
+                         std::bind_front(&NewVersion::prepare, &version),
+                         std::bind_front(&NewVersion::publish, &version));
+    }
+    while (upload()) caller.working();
+    const uint32_t number = number_given(context.catalog.view(), dataset_of(request), request_id_of(request));
+    if (number == 0) fail_reused();
+    note_changes(context, dataset_of(request));
+    return {{"version", number}};
+  });
 }
 
 Json list_published(Context& context, const Caller& caller, const Json& request) {

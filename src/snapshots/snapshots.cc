@@ -222,14 +222,24 @@ Json Snapshots::runs(const Caller& caller, const Json& request) {
 Json Snapshots::losses(const Json& request) {
   const uint32_t number = number_of(request, "run");
   context_.catalog.sync();
-  const auto timeline = resolve(dataset_of(request), snapshot_of(request)).timeline;
+  const Snapshot snapshot = resolve(dataset_of(request), snapshot_of(request));
+  const auto& timeline = snapshot.timeline;
   const auto run = std::ranges::find(timeline->runs, number, &Timeline::Run::number);
   if (run == timeline->runs.end()) fail(Fault::kInput, "the snapshot has no run {}", number);
   std::vector<SegmentInfo> segments;
   for (uint64_t row = run->first_row; row < run->first_row + run->rows; row += segments.back().rows)
     segments.push_back(timeline->segments[timeline->segment_of(row)].stored);
+  uint64_t events = run->rows;
+  if (const RunTable::Entry* entry = snapshot.table->find(number)) {
+    const CatalogView view = context_.catalog.view();
+    const auto version = version_of(view, entry->id);
+    events = std::max(events, version->addition().events());
+    for (const uint64_t write : version->addition().earlier())
+      segments.append_range(segments_of(view, {write, number}));
+  }
   const Losses lost = losses_in(context_, segments);
-  return {{"events", lost.events}, {"records", lost.records}};
+  // Several of a friend's parts may have the same event.
+  return {{"events", std::min(lost.events, events)}, {"records", lost.records}};
 }
 
 pb::Note::NamedTag Snapshots::tag(const pb::Author& author, const Json& request) {

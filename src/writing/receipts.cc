@@ -38,6 +38,23 @@ bool is_done(Transaction& transaction, const std::string& receipt) {
   return saved != nullptr;
 }
 
+Json write_or_repeat(Context& context, const Json& request,
+                     const std::function<Json(bool is_repeat)>& write) {
+  const auto is_saved = [&, receipt = receipt_key_of(request)] {
+    const auto saved = context.catalog.view().get<pb::Receipt>(receipt);
+    return saved && saved->write() != kNoWrite;
+  };
+  if (is_saved()) return write(true);
+  try {
+    return write(false);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kInput && error.fault() != Fault::kConflict) throw;
+    context.catalog.sync();
+    if (!is_saved()) throw;
+  }
+  fail(Fault::kRetry, "an earlier try of this 'request' has just been saved; ask again for its answer");
+}
+
 void fail_reused() {
   fail(Fault::kInput, "this 'request' was used for another upload or action; pick a new one for each");
 }

@@ -11,6 +11,11 @@ std::string receipt_key_of(const Json& request);
 // Whether the request has had its effect. Throws kConflict if its client has abandoned it.
 bool is_done(Transaction& transaction, const std::string& receipt);
 
+// Runs a write, and tells it whether an earlier try of its request has been saved. Such a repeat only finds
+// that try's answer: the present may no longer admit the write. A refusal becomes kRetry if an earlier try
+// is saved meanwhile, since it would tell the client that nothing has changed.
+Json write_or_repeat(Context& context, const Json& request, const std::function<Json(bool is_repeat)>& write);
+
 // For a request whose receipt is that of a write with another effect.
 [[noreturn]] void fail_reused();
 

@@ -16,6 +16,15 @@ def events(times, energy=1.0):
     return {"time": times, "run": rows * 0 + 1, "event": rows, "energy": rows * 0 + energy}
 
 
+def test_over_292_years_of_it_are_refused_and_not_reported_as_negative(db):
+    start = -8 * 10**18
+    snapshot = db.load(events(TIMES), live=[[start, LIVE[0][1]]])
+    quality = STEADY | {"off": [{"times": [start, EPOCH]}]}
+    with pytest.raises(corrow.InputError, match="run 1 brings the recorded time to over 292 years"):
+        snapshot.live_time(quality=quality)
+    assert snapshot.live_time(quality=quality, times=LIVE)["recorded"].to_pylist() == [100 * SECOND]
+
+
 @pytest.mark.parametrize("shift", [0, 3600 * SECOND])
 def test_it_is_not_stretched_over_events_that_lay_outside_it(db, shift):
     times = np.r_[EPOCH - 300 * SECOND, TIMES, EPOCH + 400 * SECOND]

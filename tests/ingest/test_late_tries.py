@@ -104,6 +104,42 @@ def test_a_write_answers_with_its_own_version(db, write, saved):
     assert_holds(db.snapshot(), VERSIONS[4])
 
 
+def test_a_saved_reprocessing_is_not_refused_for_what_followed_it(db):
+    start = time_at(VERSIONS[1], 0)
+    db.load(VERSIONS[1], live=[[start, start + 10**6]])
+
+    def meanwhile():
+        db.trim(1, time_at(VERSIONS[1], 10))
+        db.load(make_run(2, 5).rename_columns({"energy": "module"}), key=["module"])
+
+    with first_try_fails(meanwhile, after_its_commit=True):
+        snapshot = db.reprocess(VERSIONS[2].drop_columns("raw"))
+    assert_holds(snapshot, VERSIONS[2])
+
+
+def test_saved_columns_are_not_refused_once_their_snapshot_has_expired(db, cluster):
+    old = db.load(VERSIONS[1])
+    db.load(make_run(2, 5))
+    with cluster.connect(f"{db.dataset}.psd") as friend:
+        with first_try_fails(lambda: db.expire(0, yes=True), after_its_commit=True):
+            added = friend.add_columns({"run": [1], "event": [0], "psd": [0.5]}, of=old)
+        assert added.id == friend.snapshot().id
+    assert added.written == [{"run": 1, "version": 1, "rows": 1, "changed": True}]
+
+
+def test_a_published_result_is_not_refused_once_it_is_gone_again(db):
+    result, name = db.load(VERSIONS[1]).search(), f"{db.dataset}.result"
+    db.load(make_run(2, 5))
+
+    def meanwhile():
+        db.unpublish(f"{name}@1")
+        db.expire(0, yes=True)
+
+    with first_try_fails(meanwhile, after_its_commit=True):
+        assert db.publish(name, result) == f"{name}@1"
+    assert not db.published(name)
+
+
 def test_a_late_revert_does_not_undo_what_followed_its_repeat(db):
     db.load(VERSIONS[1])
     db.reprocess(VERSIONS[2])

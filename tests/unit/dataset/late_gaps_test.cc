@@ -308,14 +308,7 @@ TEST_P(LateTurns, EachBatchIsInSomeDataset) {
 using LateFriends = TrueDisks;
 
 TEST_F(LateFriends, AdditionsThatLackAnEarlierOneAreNamed) {
-  const auto add = [&](size_t event) {
-    Batch batch = make_batch(part(first, event, event + 1), false);
-    std::erase_if(batch.table.columns, [](const Column& column) { return column.field.name == "time"; });
-    batch.timestamps = {};
-    batch.table.columns[0].field.name = "psd";
-    site[0].send("add_columns", upload_of({batch}), {{"dataset", "mine"}, {"of", "main"}});
-    return object_of(site[0].datasets->resolve("mine", "latest")->segments[0].stored);
-  };
+  const auto add = [&](size_t event) { return add_scores(site[0], part(first, event, event + 1)); };
   const ObjectId unreadable = add(0);
   old = images();
   const ObjectId gone = add(1);

@@ -1,3 +1,4 @@
+#include "friends/parts.h"
 #include "removing.h"
 #include "support/errors.h"
 
@@ -108,6 +109,64 @@ TEST(Removal, AReprocessingOfARunThatIsDeletedMeanwhileIsRefused) {
   site[0].load(make_run(1, 20));
   site[1].writer.after_next_segment([&] { delete_runs(site[0], {1}); });
   EXPECT_THAT([&] { site[1].reprocess(make_run(1, 20, 5), {}, false); }, Fails(Fault::kInput, "no run 1"));
+}
+
+TEST(Removal, AReprocessingOfAVersionThatIsFreedMeanwhileIsAConflict) {
+  Site site;
+  const Events events = make_run(1, 20);
+  site[0].load(events, {{"live", Json::array({Json::array({events[0].time, events.back().time + 1})})}});
+  const auto meanwhile = [&] {
+    site[0].reprocess(make_run(1, 20, 3));
+    expire_all(site[0]);
+    await_freeing(site);
+  };
+  EXPECT_THAT([&] { site[1].send("reprocess", upload_of(make_batches(make_run(1, 20, 5)), meanwhile)); },
+              Fails(Fault::kConflict, "during this upload"));
+}
+
+TEST(Removal, ARefusalIsNotFinalIfAnEarlierTryIsSavedMeanwhile) {
+  Site site;
+  const Events events = make_run(1, 20);
+  site[0].load(events);
+  const Json request = {{"request", "the same"}};
+  const auto refused = [&] {
+    site[0].reprocess(make_run(1, 20, 5), request);
+    fail(Fault::kConflict, "as by a full disk");
+  };
+  EXPECT_THAT([&] { site[1].send("reprocess", upload_of({}, refused), request); },
+              Fails(Fault::kRetry, "just been saved"));
+  EXPECT_EQ(site[1].reprocess(make_run(1, 20, 5), request)["runs"][0]["version"], 2);
+}
+
+TEST(Removal, AReaderOfAFriendsVersionThatWasFreedIsToldToAskAgain) {
+  Site site;
+  site[0].load(make_run(1, 20));
+  add_scores(site[0], make_run(1, 20));
+  const VersionId id = RunTables().latest(site[0].catalog.view(), "mine")->find(1)->id;
+  site[0].act("delete", {{"dataset", "mine"}, {"all", true}, {"yes", true}});
+  ASSERT_TRUE(eventually([&] { return version_of(site[0].catalog.view(), id)->freed(); }));
+  EXPECT_EQ(fault_of([&] { parts_of(site[0].catalog.view(), id); }), Fault::kRetry);
+}
+
+TEST(Removal, APackThatHoldsOnlyRecordsOfUnchangedRunsIsReleased) {
+  Site site({.upkeep_period = 5ms});
+  site[0].load(make_run(1, 20));
+  Events bare = make_run(2, 3);
+  for (Event& event : bare) event.raw.reset();
+  site[0].load(make_run(1, 20) + bare);
+  ASSERT_TRUE(site.settle());
+  site[0].catalog.sync();
+  EXPECT_EQ(live_packs(site[0]), packs_of(site[0]));
+}
+
+TEST(Losses, AFriendsIncludeThoseOfItsEarlierAdditions) {
+  Site site;
+  const Events events = make_run(1, 20);
+  site[0].load(events);
+  const ObjectId first = add_scores(site[0], part(events, 0, 7));
+  add_scores(site[0], part(events, 7, 20));
+  write_off(site, {first});
+  EXPECT_EQ(site[0].act("losses", {{"dataset", "mine"}, {"run", 1}})["events"], 7);
 }
 
 TEST(Removal, ATagEitherKeepsItsSnapshotOrIsRefused) {

@@ -37,6 +37,16 @@ inline std::set<ObjectId> packs_of(Gateway& gateway, const std::string& snapshot
   return packs;
 }
 
+// Adds the events' energies to the friend "mine", as `psd`. Returns the first segment of that addition.
+inline ObjectId add_scores(Gateway& gateway, const Events& events) {
+  Batch batch = make_batch(events, false);
+  std::erase_if(batch.table.columns, [](const Column& column) { return column.field.name == "time"; });
+  batch.timestamps = {};
+  batch.table.columns[0].field.name = "psd";
+  gateway.send("add_columns", upload_of({batch}), {{"dataset", "mine"}, {"of", "main"}});
+  return object_of(gateway.datasets->resolve("mine", "latest")->segments[0].stored);
+}
+
 inline auto HasExpired() { return Fails(Fault::kInput, "expired"); }
 
 }  // namespace corrow::dataset
