@@ -1,4 +1,4 @@
-"""The dear searches of docs/known-issues.md, each beside a cheap relative, on five local nodes."""
+"""The dear searches of the README's known issues, each beside a cheap relative, on five local nodes."""
 
 import tempfile
 import time

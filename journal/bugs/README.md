@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` is its number in that round's list. [Known issues](../../docs/known-issues.md) has those that are open.
+Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` is its number in that round's list. [Known issues](../../README.md#known-issues) has those that are open.
 
 ## Mended in 0.10.0
 

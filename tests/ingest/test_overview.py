@@ -56,11 +56,7 @@ def test_the_log_says_who_changed_what_and_why_also_after_a_restore(make_cluster
     lose_the_catalog(cluster)
     restore(cluster, has_backup=False)
     with cluster.connect() as db:
-        assert db.log() == [
-            log[0],
-            *log[2:],
-            opened,
-        ]  # A tag that came and went since the backup is not made.
+        assert db.log() == [*log, opened]
 
 
 def test_loads_that_commit_together_keep_their_own_authors(db, dataset):
