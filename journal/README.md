@@ -143,6 +143,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 - [guarded-commits](decisions/guarded-commits.md): no commit lands under rights that were taken away.
 - [restrictions](decisions/restrictions.md): hiding a dataset.
 - [second-site](decisions/second-site.md): export and import.
+- [import-switch](decisions/import-switch.md): an import is all or nothing.
 - [request-log](decisions/request-log.md): the log of requests, and monitoring.
 
 ### Storage and repair

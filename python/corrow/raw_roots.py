@@ -3,7 +3,8 @@
 import os
 import sys
 import threading
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from itertools import accumulate, groupby, pairwise
 from pathlib import Path
 from typing import Any
@@ -46,9 +47,10 @@ class Roots:
     def open(self, root: str) -> tuple[Any, str]:
         """Its file system, and its path there. Only the reader's own text is ever parsed as a URL."""
         with self._lock:
-            if root not in self._opened:
-                self._opened[root] = _open(root, self.places[root])
-            return self._opened[root]
+            system, top = self._opened.get(root) or _open(root, self.places[root])
+            if system.async_impl:  # Any other has one connection, which threads can't share.
+                self._opened[root] = system, top
+            return system, top
 
     def reconnect(self, root: str) -> None:
         """Reads that hang may hold all the connections that a file system allows itself."""
@@ -100,7 +102,8 @@ def _read_folder(folder: str, ranges: Sequence[Range], rooms: list[memoryview]) 
 
 def _read_url(system: Any, top: str, ranges: Sequence[Range], rooms: list[memoryview]) -> None:
     paths, starts, ends = zip(*ranges, strict=True)
-    answers = system.cat_ranges([f"{top}/{path}" for path in paths], list(starts), list(ends))
+    with telling_if_missing(system, f"{top}/{paths[0]}"):
+        answers = system.cat_ranges([f"{top}/{path}" for path in paths], list(starts), list(ends))
     for answer, room in zip(answers, rooms, strict=True):
         if isinstance(answer, BaseException):
             raise answer
@@ -111,6 +114,17 @@ def _read_url(system: Any, top: str, ranges: Sequence[Range], rooms: list[memory
                 else InputError("its server gave more than the range that was asked for")
             )
         room[:] = answer
+
+
+@contextmanager
+def telling_if_missing(system: Any, path: str) -> Iterator[None]:
+    """XRootD's file system raises a bare OSError for all that goes wrong."""
+    try:
+        yield
+    except OSError as error:
+        if type(error) is OSError and error.errno is None and not system.exists(path):
+            raise FileNotFoundError(path) from None
+        raise
 
 
 def _open(root: str, place: str) -> tuple[Any, str]:

@@ -8,17 +8,58 @@
 #include "load/copy.h"
 #include "load/late_checks.h"
 #include "snapshots/expiry.h"
+#include "snapshots/import_marks.h"
 #include "snapshots/request.h"
-#include "snapshots/write_limits.h"
-#include "writing/receipts.h"
+#include "snapshots/snapshot_id.h"
 
 namespace corrow::dataset {
 namespace {
 
+Numberings settled_numberings(Context& context, const Caller& caller, const std::string& dataset,
+                              uint32_t run) {
+  Numberings all(context.histories, context.catalog.view(), dataset, run);
+  return all.are_settled() ? all : checked_numberings(context, dataset, run, caller.working);
+}
+
+// Null if the run has had just one version, and is no copy.
+Json describe_numberings(const Numberings& all, uint32_t run, bool is_live) {
+  const auto differs = [&](const Numberings::Version& each) {
+    return is_live || !all.all_agree_with(each.id.write);
+  };
+  const bool is_renumbered = all.is_renumbered_elsewhere() || std::ranges::any_of(all.versions(), differs);
+  Json groups = Json::array();
+  for (const std::set<uint64_t>& group : all.groups())
+    groups.push_back(std::vector(std::from_range, group | std::views::transform(version_text)));
+  if (groups.empty() && !is_renumbered) return nullptr;
+  return {{"run", run},
+          {"groups", std::move(groups)},
+          {"renumbered", is_renumbered},
+          {"renumbered_elsewhere", all.is_renumbered_elsewhere()}};
+}
+
+// A version of `of` that agrees with just those which the values of the friend's version hold for, or 0.
+uint64_t strictest_added_to(Context& context, const Caller& caller, const std::string& of, VersionId id) {
+  const std::vector<Part> parts = parts_of(context.catalog.view(), id);
+  std::set<uint64_t> writes;
+  for (const Part& part : before_pending(parts))
+    writes.insert(added_to(context.histories, context.catalog.view(), of, part, id.run));
+  if (writes.size() <= 1) return writes.empty() ? 0 : *writes.begin();
+  const Numberings all = settled_numberings(context, caller, of, id.run);
+  // Of two that agree with the same ones, the shorter may come to agree with more.
+  const auto looseness = [&](uint64_t write) {
+    const auto version = context.catalog.view().read<pb::Version>(key::version({write, id.run}));
+    return std::pair(all.alike(write).size(), version ? -rows_of(*version).value_or(0) : 0);
+  };
+  const uint64_t strictest = std::ranges::min(writes, {}, looseness);
+  const auto is_no_stricter = [&](uint64_t write) {
+    return std::ranges::includes(all.alike(write), all.alike(strictest));
+  };
+  return std::ranges::all_of(writes, is_no_stricter) ? strictest : 0;
+}
+
 // Each version joins the first class with all of whose versions it agrees. Returns the first of its class.
 uint64_t numbering_of(Context& context, const Caller& caller, const std::string& dataset, VersionId id) {
-  Numberings all(context.histories, context.catalog.view(), dataset, id.run);
-  if (!all.are_settled()) all = checked_numberings(context, dataset, id.run, caller.working);
+  const Numberings all = settled_numberings(context, caller, dataset, id.run);
   std::vector<std::vector<uint64_t>> classes;
   for (const Numberings::Version& version : all.versions()) {
     const auto agrees = [alike = all.alike(version.id.write)](uint64_t write) {
@@ -37,6 +78,7 @@ void describe_version(Context& context, const Caller& caller, const std::string&
                       Json& entry) {
   const auto version = context.catalog.view().read<pb::Version>(key::version(id));
   if (!version) return;
+  if (!version->original().empty()) entry["original"] = version->original();
   if (!version->has_addition()) {
     entry["declared"] = version->declared();
     entry["vouched"] = is_vouched(*version);
@@ -46,96 +88,72 @@ void describe_version(Context& context, const Caller& caller, const std::string&
   const std::string& of = version->addition().of_dataset();
   entry["of"] = of;
   if (entry["kept"] == false) return;
-  const std::vector<Part> parts = parts_of(context.catalog.view(), id);
-  const std::span shown = before_pending(parts);
-  id.write =
-      shown.empty() ? 0 : added_to(context.histories, context.catalog.view(), of, shown.back(), id.run);
+  id.write = strictest_added_to(context, caller, of, id);
+  entry["added_to"] = id.write != 0 ? Json(version_text(id.write)) : Json();
   entry["numbering"] = version_text(numbering_of(context, caller, of, id));
 }
 
-struct Arrangement {
-  std::vector<pb::Change::Run> placed;
-  std::vector<pb::Change::Run> removed;
-};
-
-Arrangement changes_for(Context& context, const CatalogView& view, const std::string& dataset,
-                        const RunTable& table, const Json& request) {
-  const Lifetimes lifetimes(view, dataset);
-  const std::set<VersionId> kept = lifetimes.shown(lifetimes.expiry());
-  Arrangement changes;
-  std::set<uint32_t> seen, changed_since;
-  for (uint64_t step = dataset_revision_of(request).value_or(table.revision); step < table.revision; ++step)
-    changed_since.insert_range(change_at(view, dataset, step + 1)->runs() |
-                               std::views::transform(&pb::Change::Run::run));
-  for (const Json& each : request["runs"].get_ref<const Json::array_t&>()) {
-    const VersionId id{version_in(each, "id"), number_of(each, "run")};
-    if (!seen.insert(id.run).second) fail(Fault::kInput, "'runs' has run {} twice", id.run);
-    if (table.is_live(id.run)) fail(Fault::kConflict, "run {} is live; close it first", id.run);
-    const RunTable::Entry* saved = table.find(id.run);
-    if (id.write == (saved != nullptr ? saved->id.write : 0)) continue;
-    if (changed_since.contains(id.run)) fail(Fault::kConflict, "run {} has just been changed", id.run);
-    if (id.write == 0) {
-      changes.removed.push_back(run_change(saved->id, 0, std::nullopt));
-      continue;
-    }
-    const auto history = context.histories.whole(view, dataset, id.run);
-    const auto made = std::ranges::find(history, id.write, &pb::Change::Run::write);
-    if (made == history.end() || !kept.contains(id))
-      fail(Fault::kConflict, "run {} has no version {:016x}, or that has expired", id.run, id.write);
-    changes.placed.push_back(*made);
-  }
-  return changes;
-}
-
-void check_arrangement(Transaction& transaction, RunTable table, Arrangement changes) {
-  const auto of = [&](uint64_t write, uint32_t run) {
-    return version_of(transaction.unguarded(), {write, run})->addition().of_dataset();
-  };
-  std::set<std::string> kinds;
-  if (!table.closed.empty()) kinds.insert(of(table.closed[0].id.write, table.closed[0].id.run));
-  if (table.live) kinds.emplace();
-  for (const pb::Change::Run& run : changes.placed) kinds.insert(of(run.write(), run.run()));
-  if (kinds.size() > 1)
-    fail(Fault::kInput, "a dataset holds only events, or only one dataset's added columns");
-  if (!kinds.contains("")) return;  // A friend's runs lie wherever those of its `of` do.
-
-  const std::set removed(std::from_range, changes.removed | std::views::transform(&pb::Change::Run::run));
-  for (const RunTable::Entry& entry : std::exchange(table.closed, {}))
-    if (!removed.contains(entry.id.run)) table.closed.push_back(entry);
-  check_placement(transaction, table, changes.placed);
-  std::ranges::sort(changes.placed, {}, [](const pb::Change::Run& run) { return from_record(run.span()); });
-  for (const auto& [one, next] : changes.placed | std::views::pairwise) {
-    if (one.span().end() > next.span().start())
-      fail(Fault::kConflict, "runs {} and {} would overlap in time", one.run(), next.run());
-  }
-}
-
-void state_numbering(Context& context, const std::string& dataset, const Json& request) {
-  const VersionId id{version_in(request, "id"), number_of(request, "run")};
-  const pb::Numbering numbering = copied_numbering(request);
-  pb::Finding finding;
-  finding.set_run(id.run);
-  if (has(request, "renumbered")) finding.set_renumbered_elsewhere(numbering.times_mislead());
-  if (has(request, "numbering")) {
-    finding.set_write(id.write);
-    *finding.mutable_numbering() = numbering;
-  }
-  const AgreedTime time(context.options);
-  context.catalog.transact([&](Transaction& transaction) {
-    const auto history = context.histories.whole(transaction.unguarded(), dataset, id.run);
-    const auto place = [&](uint64_t write) {
-      return std::ranges::find(history, write, &pb::Change::Run::write);
-    };
-    if (place(id.write) == history.end()) fail(Fault::kInput, "'id' must be a version of run {}", id.run);
-    if (has(request, "renumbered") && place(id.write) != history.begin())
-      fail(Fault::kInput, "'renumbered' is said of the first version of run {}", id.run);
-    if (has(request, "numbering") && place(numbering.same_as()) >= place(id.write))
-      fail(Fault::kInput, "'numbering' must be an earlier version of run {} than 'id'", id.run);
-    put_findings(transaction, dataset, *context.tables.latest(transaction, dataset), time, {&finding, 1});
+// Grows with whatever an export of the dataset may show: its changes, tags and batches, and the results that
+// cite it. A restore may lose some of those, but raises the epoch. Release 0.9.0's exports count as epoch 0.
+Json sequence_of(Context& context, const CatalogView& view, const std::string& dataset,
+                 const RunTable& table) {
+  uint64_t count = table.revision;
+  for (const std::string& prefix : {key::tags(dataset), key::untagged(dataset, "")})
+    view.scan<pb::Tag>(prefix, [&](const std::string&, const auto&) { ++count; });
+  view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
+    const auto other = context.tables.latest(view, key.substr(key::kHeads.size()));
+    if (other->last_published > 0) count += other->revision;
   });
+  return {int64_t{epoch_of(view)} + 1, count, current_snapshot(view, table).watermark};
+}
+
+// What an export takes at one moment, and what imports have made of the dataset.
+Json describe_state(Context& context, const CatalogView& view, const std::string& dataset,
+                    const RunTable& table, const CopyState& copy) {
+  Json tags = Json::array(), originals = Json::array();
+  const std::string prefix = key::tags(dataset);
+  view.scan<pb::Tag>(prefix, [&](const std::string& key, const auto& tag) {
+    tags.push_back(Json::array({key.substr(prefix.size()), tag->snapshot()}));
+    if (const std::string original = original_of(*tag, copy.origin); !original.empty())
+      originals.push_back(Json::array({original, tag->snapshot()}));
+  });
+  for (const auto& [original, id] : last_import(view, dataset, table).cited())
+    originals.push_back(Json::array({original, id}));
+  return {{"revision", table.revision},
+          {"key", table.key},
+          {"published", table.is_published},
+          {"latest", table.exists() ? Json(current_snapshot(view, table).text()) : Json()},
+          {"tags", std::move(tags)},
+          {"sequence", sequence_of(context, view, dataset, table)},
+          {"copy",
+           {{"origin", version_text(copy.origin)},
+            {"sequence", copy.sequence},
+            {"snapshots", std::move(originals)}}}};
 }
 
 }  // namespace
+
+CopyState copy_state(const CatalogView& view, const std::string& dataset, const RunTable& table) {
+  CopyState state{table.origin, {std::from_range, last_import(view, dataset, table).sequence()}};
+  if (table.last_switch != 0) return state;
+  const auto take = [&](const pb::Author& author) {
+    const auto mark = import_mark(author);
+    if (!mark) return;
+    state = {mark->origin, std::max(state.sequence, {0, mark->revision, kNoWatermark})};
+  };
+  for (uint64_t revision = table.revision; revision > 0; --revision) {
+    const auto change = change_at(view, dataset, revision);
+    if (change->removal().all()) break;
+    take(change->author());
+  }
+  view.scan<pb::Tag>(key::tags(dataset), [&](const std::string&, const auto& tag) { take(tag->author()); });
+  return state;
+}
+
+std::string original_of(const pb::Tag& tag, uint64_t origin) {
+  const auto mark = import_mark(tag.author());
+  return mark && mark->origin == origin ? mark->original : tag.original();
+}
 
 Json list_changes(Context& context, const Caller& caller, const Json& request) {
   // What an entry takes as JSON and as text, with the longest message.
@@ -144,7 +162,15 @@ Json list_changes(Context& context, const Caller& caller, const Json& request) {
   const uint64_t since = has(request, "since") ? number_of(request, "since") : 0;
   context.catalog.sync();
   require_recovered(context.catalog.view());
-  const auto table = context.tables.latest(context.catalog.view(), dataset);
+  std::shared_ptr<const RunTable> table;
+  CopyState copy;
+  Json answer;
+  {
+    const CatalogView view = context.catalog.view();
+    table = context.tables.latest(view, dataset);
+    copy = copy_state(view, dataset, *table);
+    answer = describe_state(context, view, dataset, *table, copy);
+  }
   const Lifetimes lifetimes(context.catalog.view(), dataset, table->revision);
   const std::set<VersionId> kept = lifetimes.shown(lifetimes.expiry());
   std::vector<std::pair<uint64_t, std::shared_ptr<const pb::Change>>> steps;
@@ -156,62 +182,43 @@ Json list_changes(Context& context, const Caller& caller, const Json& request) {
   caller.make_room(entries * kBytesForEntry);
 
   Json changes = Json::array();
+  std::set<uint32_t> runs_of_events;
   for (const auto& [revision, change] : steps) {
-    if (change->removal().all())
-      changes.push_back({{"revision", revision}, {"run", nullptr}, {"version", 0}});
+    const Json step = {
+        {"revision", revision},
+        {"action", change->author().action()},
+        // An import may have ended since `table`.
+        {"unseen", (table->staged && revision > table->shown_revision) ||
+                       context.histories.is_unseen(context.catalog.view(), dataset, revision)}};
+    const auto entry_for = [&](const Json& run, uint32_t version) {
+      Json entry = step;
+      entry.update({{"run", run}, {"version", version}});
+      return entry;
+    };
+    if (change->removal().all()) changes.push_back(entry_for(nullptr, 0));
     for (const pb::Change::Run& run : change->runs()) {
-      Json entry = {{"revision", revision}, {"run", run.run()}, {"version", run.version()}};
+      Json entry = entry_for(run.run(), run.version());
       if (const VersionId id{run.write(), run.run()}; run.version() != 0) {
         entry["id"] = version_text(id.write);
         entry["message"] = change->author().message();
         entry["span"] = run.has_span() ? Json::array({run.span().start(), run.span().end()}) : Json();
         entry["kept"] = kept.contains(id);
+        if (const auto mark = import_mark(change->author(), id.run); mark && mark->origin == copy.origin)
+          entry.update({{"original", mark->original}, {"is_marked", true}});
         describe_version(context, caller, dataset, id, entry);
+        if (!entry.contains("of") && !change->has_published()) runs_of_events.insert(id.run);
       }
       changes.push_back(std::move(entry));
     }
   }
-  return {{"revision", table->revision},
-          {"key", table->key},
-          {"published", table->is_published},
-          {"changes", std::move(changes)}};
-}
-
-Json arrange(Context& context, const pb::Author& author, const Json& request) {
-  const std::string dataset = dataset_of(request);
-  if (has(request, "runs") + has(request, "key") + has(request, "numbering") + has(request, "renumbered") !=
-      1)
-    fail(Fault::kInput, "'arrange' takes one of 'runs', 'key', 'numbering' and 'renumbered'");
-  if (has(request, "runs") && (!request["runs"].is_array() || request["runs"].size() > kMaxRunsInLoad))
-    fail(Fault::kInput, "'runs' must be a list of at most {} runs", kMaxRunsInLoad);
-  const std::vector<std::string> key = texts_of(request, "key");
-  if (key.size() > kMaxColumns ||
-      std::ranges::any_of(key, [](auto& name) { return name.size() > kMaxNameBytes; }))
-    fail(Fault::kInput, "'key' must list columns");
-  context.catalog.sync();
-  if (has(request, "numbering") || has(request, "renumbered")) {
-    state_numbering(context, dataset, request);
-    return Json::object();
+  Json& numberings = answer["numberings"] = Json::array();
+  for (const uint32_t run : runs_of_events) {
+    Json own =
+        describe_numberings(settled_numberings(context, caller, dataset, run), run, table->is_live(run));
+    if (!own.is_null()) numberings.push_back(std::move(own));
   }
-  const AgreedTime time(context.options);
-  context.catalog.transact([&](Transaction& transaction) {
-    const auto table = context.tables.latest(transaction, dataset);
-    if (!table->exists() || table->is_published) fail(Fault::kInput, "there is no dataset '{}'", dataset);
-    if (has(request, "key")) {
-      if (key != table->key) put_key(transaction, dataset, *table, time, key, {});
-    } else {
-      Arrangement changes = changes_for(context, transaction.unguarded(), dataset, *table, request);
-      check_arrangement(transaction, *table, changes);
-      changes.placed.append_range(changes.removed);
-      if (!changes.removed.empty()) {
-        put_removal(transaction, dataset, *table, time, {}, changes.placed);
-      } else if (!changes.placed.empty()) {
-        put_change(transaction, dataset, *table, time, changes.placed);
-      }
-    }
-    sign_change(transaction, dataset, *table, author);
-  });
-  return Json::object();
+  answer["changes"] = std::move(changes);
+  return answer;
 }
 
 }  // namespace corrow::dataset

@@ -3,8 +3,11 @@
 #include "base/rights.h"
 #include "catalog/restore.h"
 #include "dataset/copies.h"
+#include "dataset/import_switch.h"
+#include "dataset/import_versions.h"
 #include "friends/additions.h"
 #include "friends/joins.h"
+#include "friends/stored_values.h"
 #include "live/appends.h"
 #include "live/compaction.h"
 #include "live/conversion.h"
@@ -175,8 +178,9 @@ void Datasets::add_operations(Api& api) {
     });
   });
   signed_change("unpublish", &dataset::unpublish);
-  signed_change("arrange", &dataset::arrange);
-  for (const char* name : {"untag", "delete", "expire", "unpublish", "arrange"})
+  signed_change("import_snapshot", &dataset::import_snapshot);
+  signed_change("import", &dataset::switch_import);
+  for (const char* name : {"untag", "delete", "expire", "unpublish", "import_snapshot", "import"})
     api.actions.at(name).needs = Role::kAdmin;
   api.actions["ranges"] = {
       Role::kRead, std::bind_front(&dataset::stored_ranges, std::ref(context), std::ref(state.snapshots))};
@@ -204,6 +208,18 @@ void Datasets::add_operations(Api& api) {
   write(api.uploads, "publish", [&state](const Caller& caller, const Json& request, const Upload& upload) {
     return publish(state.context, state.loads, state.snapshots, caller, request, upload);
   });
+  write(api.uploads, "import_versions",
+        [&state](const Caller& caller, const Json& request, const Upload& upload) {
+          return import_versions(state.context, state.loads, state.snapshots, caller, request, upload);
+        });
+  write(api.uploads, "import_published",
+        [&state](const Caller& caller, const Json& request, const Upload& upload) {
+          return publish(state.context, state.loads, state.snapshots, caller, request, upload,
+                         /*is_copy=*/true);
+        });
+  for (const char* name : {"import_versions", "import_published"}) api.uploads.at(name).needs = Role::kAdmin;
+  api.downloads["stored_values"] = {
+      Role::kRead, std::bind_front(&dataset::stored_values, std::ref(context), std::ref(state.snapshots))};
   api.actions["published"] = {Role::kRead, std::bind_front(&dataset::list_published, std::ref(context))};
   for (const char* name : {"revision", "datasets", "published", "restrict"})
     api.actions.at(name).hides_itself = true;

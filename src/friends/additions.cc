@@ -53,7 +53,6 @@ class Addition {
         receipt_(receipt_key_of(request)),
         author_(author_of(context, caller, "add_columns", request)),
         replaces_(flag_of(request, "replace")),
-        copies_(context.catalog.view(), request),
         of_name_(SnapshotName::parse(request.value("of", Json()), "of")),
         of_(snapshots.resolve(of_name_.dataset, of_name_.snapshot)) {
     const CatalogView view = context.catalog.view();
@@ -155,19 +154,11 @@ class Addition {
     version.mutable_addition()->set_of_dataset(of_name_.dataset);
     version.mutable_addition()->set_of_snapshot(of_.id.text());
     version.mutable_addition()->set_replaces(replaces_);
-    const Copy* copy = copies_.of(run.number);
-    if (copy != nullptr && copy->numbering.same_as() == 0) {  // It holds for none of the run's versions.
-      version.set_numbered_by(write);
-      version.mutable_addition()->set_of_write(write);
-      return {run.number, {}, version, Part(write, version, run.segments)};
-    }
     const auto found = of_runs_.find(run.number);
     if (found == of_runs_.end() || found->second->rows == 0)
       fail_stray(run.number, run.segments.front().min_event);
     const bool is_live = of_.table->is_live(run.number);
     const RunTable::Entry& entry = is_live ? *of_.table->live : *of_.table->find(run.number);
-    if (copy != nullptr && copy->numbering.same_as() != entry.id.write)
-      fail(Fault::kInput, "a copy's 'numbering' must be the version that 'of' has of run {}", run.number);
     version.set_numbered_by(numbered_by(entry.id, *version_of(context_.catalog.view(), entry.id)));
     version.mutable_addition()->set_of_write(entry.id.write);
     version.set_tries_digest(process_at(*version_of(context_.catalog.view(), entry.id), of_.id.watermark));
@@ -182,9 +173,8 @@ class Addition {
   }
 
   void examine(Run& run) {
-    if (const auto stray = copies_ ? std::nullopt
-                                   : stray_event(run.part, *of_.timeline, *of_runs_.at(run.number),
-                                                 reads_.cache, [this] { step(); }))
+    if (const auto stray =
+            stray_event(run.part, *of_.timeline, *of_runs_.at(run.number), reads_.cache, [this] { step(); }))
       fail_stray(run.number, *stray);
     run.own_types = find_types({&run.part, 1});
   }
@@ -237,7 +227,7 @@ class Addition {
   void merge(Run& run, const RunTable& table) {
     const VersionId saved{write_of(table, run.number), run.number};
     if (run.follows == saved.write) return;
-    Values earlier = saved.write == 0 || copies_ ? Values() : values_of(saved);
+    Values earlier = saved.write == 0 ? Values() : values_of(saved);
     run.awaits.reset();
     run.awaits_all = false;
     if (earlier.parts.empty() || can_merge(run, earlier)) {
@@ -264,7 +254,7 @@ class Addition {
            "run {} has had {} additions, which is the limit: add more at a time, to another friend",
            run.number, kMostParts);
     }
-    run.changes_nothing = overlap.changes_nothing && !copies_;
+    run.changes_nothing = overlap.changes_nothing;
     const std::set counting(std::from_range, overlap.still_count);
     std::erase_if(values.parts, [&](const Part& part) { return !counting.contains(part.write); });
     values.parts.push_back(run.part);
@@ -507,11 +497,8 @@ class Addition {
           written.push_back(&run);
         }
         const RunTable::Entry* saved = table->find(run.number);
-        changes.push_back(run_change({staging.write(), run.number},
-                                     copies_ ? copies_.of(run.number)->version
-                                     : saved ? saved->versions + 1
-                                             : 1,
-                                     run.span));
+        changes.push_back(
+            run_change({staging.write(), run.number}, saved ? saved->versions + 1 : 1, run.span));
       }
       staging.publish(transaction, changes);
       if (unchanged.empty()) {
@@ -535,7 +522,6 @@ class Addition {
   const std::string receipt_;
   const pb::Author author_;
   const bool replaces_;
-  const Copies copies_;  // Such a call gives all of a run's values, even for events that `of` lacks.
   const SnapshotName of_name_;
   const Snapshot of_;
   std::map<uint32_t, const Timeline::Run*> of_runs_;

@@ -37,7 +37,7 @@ class WithoutPointers : public Download {
 }  // namespace
 
 void guard_pointers(Api& api) {
-  for (const char* name : {"load", "reprocess", "append"}) {
+  for (const char* name : {"load", "reprocess", "append", "import_versions"}) {
     auto& run = api.uploads.at(name).run;
     run = [inner = run](const Caller& caller, const Json& request, const Upload& upload) {
       if (dataset::flag_of(request, kPointers)) return inner(caller, request, upload);

@@ -2,30 +2,10 @@
 
 #include <charconv>
 
-#include "base/time_set.h"
+#include "membership/upgrade.h"
 #include "snapshots/request.h"
 
 namespace corrow::dataset {
-
-Copies::Copies(const CatalogView& /*view*/, const Json& request) {
-  constexpr uint32_t kHighestVersion = 1'000'000'000;  // Leaves numbers for those that follow.
-  if (!has(request, "copies")) return;
-  for (const Json& said : request["copies"].get_ref<const Json::array_t&>()) {
-    const uint32_t version = number_of(said, "version");
-    if (version == 0 || version > kHighestVersion)
-      fail(Fault::kInput, "a copy's 'version' is from 1 to {}", kHighestVersion);
-    by_run_[number_of(said, "run")] = {version, flag_of(said, "declared"), flag_of(said, "vouched"),
-                                       copied_numbering(said),
-                                       united(live_intervals_of(said).value_or(std::vector<Interval>()))};
-  }
-}
-
-const Copy* Copies::of(uint32_t run) const {
-  if (by_run_.empty()) return nullptr;
-  const auto found = by_run_.find(run);
-  if (found == by_run_.end()) fail(Fault::kInput, "'copies' lacks run {}", run);
-  return &found->second;
-}
 
 std::string version_text(uint64_t write) { return std::format("{:016x}", write); }
 
@@ -39,12 +19,33 @@ uint64_t version_in(const Json& request, const char* key) {
   return write;
 }
 
-pb::Numbering copied_numbering(const Json& request) {
-  pb::Numbering numbering;
-  numbering.set_same_as(version_in(request, "numbering"));
-  numbering.set_is_vouched(numbering.same_as() != 0);
-  numbering.set_times_mislead(flag_of(request, "renumbered"));
-  return numbering;
+uint64_t origin_of(const CatalogView& view, const Json& request) {
+  require_level(view, kLevel9, "importing");
+  if (!has(request, "origin")) fail(Fault::kInput, "the request lacks 'origin'");
+  return version_in(request, "origin");
+}
+
+void require_origin(const std::string& dataset, uint64_t found, uint64_t origin) {
+  if (found == 0 || found == origin) return;
+  fail(Fault::kConflict,
+       "'{0}' has runs that are not from this export's dataset. Import under another name, or first `corrow "
+       "delete --all --dataset {0}`",
+       dataset);
+}
+
+pb::Change unseen_change(const std::string& dataset, const RunTable& table, uint64_t origin,
+                         bool is_published) {
+  require_origin(dataset, table.origin, origin);
+  if (table.live)
+    fail(Fault::kConflict, "run {} is live in '{}': import under another name", table.live->id.run, dataset);
+  if (const RunTable& all = table.with_unseen(); !all.closed.empty() && all.is_published != is_published)
+    fail(Fault::kConflict, "'{}' is a {}: import under another name", dataset,
+         all.is_published ? "published name" : "dataset");
+  pb::Change change;
+  change.mutable_imported()->set_origin(origin);
+  change.mutable_imported()->set_is_unseen(true);
+  change.mutable_imported()->set_is_published(is_published);
+  return change;
 }
 
 }  // namespace corrow::dataset

@@ -142,7 +142,7 @@ Intake::Prepared Intake::prepare(Table table, const std::optional<RawColumn>& ra
     const std::span<Address> addresses = addresses_of(events);
     if (staging_ == nullptr) {
       describe_records(raw->records, addresses);
-    } else if (HeldRecords::suits(raw->records, runs_of(events))) {
+    } else if (!replaced_.always_inherits && HeldRecords::suits(raw->records, runs_of(events))) {
       batch.records = HeldRecords(raw->records, addresses);
     } else {
       staging_->store_pack(raw->records, events);
@@ -173,7 +173,7 @@ Intake::Run& Intake::run_for(uint32_t number) {
   using enum Inheritance::Records;
   const auto history = replaced_.history ? replaced_.history(number) : std::vector<pb::Change::Run>();
   std::vector<Ancestor> ancestors;
-  if (!uploaded_.has_raw && !history.empty())
+  if ((!uploaded_.has_raw || replaced_.always_inherits) && !history.empty())
     ancestors = ancestors_of(context_, scratch_, history, replaced_.alike({history.back().write(), number}));
   const bool inherits = !ancestors.empty();
   // A run that has its own records, or none, is compared all the same, for its numbering.

@@ -33,6 +33,7 @@ struct Replaced {
   std::function<std::set<uint64_t>(VersionId)> alike;
   Inheritance::Rule rule;  // But for what depends on the run.
   bool trusts_numbers = false;
+  bool always_inherits = false;  // The upload's own records are only for events that `history` lacks.
 };
 
 // Takes the batches of one load through a pipeline. Workers check each batch and store its raw records; the

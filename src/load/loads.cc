@@ -156,10 +156,11 @@ Json Loads::trim(const Caller& caller, const Json& request) {
 
 Json Loads::store(const Caller& caller, const Json& request, const Upload& upload, bool is_repeat,
                   Encoder* encoder, const std::function<void(Batch&)>& prepare,
-                  const std::function<Json(Staging&, const Uploaded&, ThreadPool&)>& publish) {
+                  const std::function<Json(Staging&, const Uploaded&, ThreadPool&)>& publish,
+                  Replaced replaced) {
   const auto slot = take_slot();
   Staging staging(stagings_, caller, dataset_of(request), receipt_key_of(request));
-  Intake intake(context_, pool_, memory_, staging, /*dry_run=*/is_repeat, {}, encoder);
+  Intake intake(context_, pool_, memory_, staging, /*dry_run=*/is_repeat, std::move(replaced), encoder);
   receive(upload, [&](Batch batch) {
     prepare(batch);
     intake.add(std::move(batch));
@@ -191,7 +192,6 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
                                    : reprocess ? "reprocess"
                                                : "load",
                                    request),
-                         Copies(context_.catalog.view(), request),
                          flag_of(request, "pointers"),
                          is_repeat && !dry_run};
   const std::optional<Nanos> time_step = optional_time_of(request, "time_step");
@@ -202,8 +202,8 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   if (!load.is_repeat) refuse_friend(context_.catalog.view(), *base);
   Staging staging(stagings_, caller, dataset, load.receipt);
   if (load.trims) staging.allow_the_reserve();
-  // The events of a trim or a copy have been saved before, so their numbers and times are right.
-  const bool are_known = load.trims || load.copies;
+  // The events of a trim have been saved before, so their numbers and times are right.
+  const bool are_known = load.trims.has_value();
   const Key key = are_known || load.is_repeat ? Key{"event"} : load.key.value_or(base->key);
   Replaced replaced{.rule = {.key = key, .step = caller.working},
                     .trusts_numbers = load.consent.trust_numbers};

@@ -18,7 +18,8 @@ class Loads {
   // `publish`. A repeat stores nothing.
   Json store(const Caller& caller, const Json& request, const Upload& upload, bool is_repeat,
              Encoder* encoder, const std::function<void(Batch&)>& prepare,
-             const std::function<Json(Staging&, const Uploaded&, ThreadPool&)>& publish);
+             const std::function<Json(Staging&, const Uploaded&, ThreadPool&)>& publish,
+             Replaced replaced = {});
   // Call it regularly.
   void upkeep();
 

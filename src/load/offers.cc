@@ -43,7 +43,7 @@ std::vector<Queued> queue_of(const CatalogView& view, const std::string& dataset
 
 // `added` has the runs that this transaction has put in the table, in any order.
 bool admits(Transaction& transaction, const RunTable& table, const RunTable& added, const pb::Offer& offer) {
-  if (table.last_removal > offer.revision()) return false;
+  if (table.last_removal > offer.revision() || table.staged) return false;
   const std::vector runs(std::from_range, offer.runs());
   for (const pb::Change::Run& run : runs) {
     const RunTable::Entry* saved = table.find(run.run());

@@ -91,11 +91,7 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
     const RunTable::Entry* old = request.is_repeat ? nullptr : base.find(run.number);
     const CatalogView view = context.catalog.view();
     const auto replaced = old != nullptr ? version_of(view, old->id) : nullptr;
-    const Copy* copy = request.copies.of(run.number);
-    if (copy != nullptr) {
-      if (copy->recorded.empty()) fail(Fault::kInput, "the copy of run {} needs its 'live'", run.number);
-      declared = copy->recorded;
-    } else if (request.live) {
+    if (request.live) {
       declared = std::move(shares[index]);
     } else if (replaced && replaced->declared() && request.reprocess && !replaced->freed()) {
       // One that was freed during the upload has been replaced too, which plan() will find.
@@ -115,13 +111,8 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
     version.set_raw_digest(run.raw_digest);
     version.set_raw_bytes(run.raw_bytes);
     version.set_inherits_from(old != nullptr && !has_raw_ ? old->id.write : 0);
-    if (copy != nullptr) {
-      version.set_declared(copy->declared);
-      version.set_carried_over(copy->declared && !copy->vouched);
-      *version.mutable_numbering() = copy->numbering;
-    }
     bool is_renumbered = false;
-    if (replaced && request.reprocess && !request.copies) {
+    if (replaced && request.reprocess) {
       const pb::Numbering& numbering = *version.mutable_numbering() =
           request.trims ? kept_numbering(old->id.write)
                         : numbering_of(run, version, old->id.write, *replaced);
@@ -138,7 +129,7 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
   if (request.is_repeat) return;
   request.present.refuse_future(context, candidates_.back().run.number, candidates_.back().span.end,
                                 base.watermark);
-  if (const Candidate& first = candidates_.front(); !request.trims && !request.copies)
+  if (const Candidate& first = candidates_.front(); !request.trims)
     refuse_coarse_start(first.run.number, first.span.start, first.run.events.start, request.present.latest());
 }
 
@@ -199,7 +190,7 @@ bool Publication::has_same_records(const Candidate& candidate, std::span<const S
 
 // It reads, so a transaction can't do it.
 void Publication::examine_saved() {
-  if (request_.copies || context_.catalog.view().find(request_.receipt) != nullptr) return;
+  if (context_.catalog.view().find(request_.receipt) != nullptr) return;
   const auto table = context_.tables.latest(context_.catalog.view(), request_.dataset);
   for (const Candidate& candidate : candidates_) {
     const RunTable::Entry* saved = table->find(candidate.run.number);
@@ -277,8 +268,7 @@ Publication::Plan Publication::plan(Transaction& transaction, const RunTable& ta
       fail(Fault::kConflict, "run {} is live, so it can't be loaded or reprocessed; close it first", run);
     }
     const RunTable::Entry* saved = table.find(run);
-    if (saved != nullptr && !request_.copies &&
-        has_same_digests(candidate, transaction.unguarded(), *saved)) {
+    if (saved != nullptr && has_same_digests(candidate, transaction.unguarded(), *saved)) {
       const auto examined = examined_.find(saved->id);
       if (examined == examined_.end()) fail(Fault::kRetry, "run {} keeps changing", run);
       if (examined->second.losses.any()) check_restores(run, examined->second.losses);
@@ -289,12 +279,10 @@ Publication::Plan Publication::plan(Transaction& transaction, const RunTable& ta
       }
     }
     check_replaceable(run, saved);
-    const uint32_t version = request_.copies    ? request_.copies.of(run)->version
-                             : saved != nullptr ? saved->versions + 1
-                                                : 1;
+    const uint32_t version = saved != nullptr ? saved->versions + 1 : 1;
     plan.changes.push_back(run_change({write.value_or(0), run}, version, candidate.span));
     plan.report.push_back(report_run(run, candidate.run.rows, version, true));
-    if (saved == nullptr || request_.copies) continue;
+    if (saved == nullptr) continue;
     const auto replaced = version_of(transaction.unguarded(), saved->id);
     const Replacement replacement(candidate.run, candidate.version, *replaced, has_raw_);
     replacement.check_same_events(request_.consent);
@@ -340,7 +328,7 @@ Json Publication::rehearse() {
 // the offer.
 bool Publication::offer(Transaction& transaction, uint64_t write) const {
   // A load within a quota is charged as it is published, which no other load can do for it.
-  if (caller_.quota > 0 || request_.copies) return false;
+  if (caller_.quota > 0) return false;
   const auto table = context_.tables.latest(transaction.unguarded(), request_.dataset);
   Plan decided;
   try {
@@ -348,7 +336,7 @@ bool Publication::offer(Transaction& transaction, uint64_t write) const {
   } catch (const Error&) {
     return false;
   }
-  if (!decided.unchanged.empty() || declares_key(*table)) return false;
+  if (!decided.unchanged.empty() || declares_key(*table) || table->staged) return false;
   pb::Offer offer;
   offer.set_dataset(request_.dataset);
   offer.set_receipt(request_.receipt);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "load/copy.h"
 #include "load/intake.h"
 #include "load/replacement.h"
 #include "snapshots/losses.h"
@@ -21,7 +20,6 @@ struct LoadRequest {
   std::vector<UploadedRun> beside;  // Runs that other uploads bring along with these: only their times.
   std::optional<Key> key;           // If it declares the dataset's.
   pb::Author author;
-  Copies copies;
   bool has_pointers = false;
   bool is_repeat = false;  // It is only compared with the earlier try that was saved.
 };

@@ -287,7 +287,7 @@ class FlightServer::Server : public grpc::Service {
     if (operation == "lane") return serve_lane(session, request, lanes_, reader, signs);
     if (request.value("progress", false)) session.on_working([&signs] { signs.send(); });
     UploadStream stream(session, reader, signs, lanes_, request.value("lane_timeout", double{INFINITY}),
-                        /*keeps_nulls=*/request.value("op", "") == "add_columns");
+                        /*keeps_nulls=*/operation == "add_columns" || request.contains("of"));
     signs.say(to_text(session.run(session.api().uploads, operation, request, Upload(std::ref(stream)))));
   }
 

@@ -32,7 +32,7 @@ DatasetOptions wired(DatasetOptions options, const Storage& storage, Monitor* mo
 template <class Operations>
 void hurry_all_but_loads(Operations& operations) {
   for (auto& [name, operation] : operations) {
-    if (name == "load" || name == "reprocess") continue;
+    if (name == "load" || name == "reprocess" || name == "import_versions") continue;
     operation.run = [inner = std::move(operation.run)](const auto&... arguments) {
       const Urgent urgent;
       return inner(arguments...);

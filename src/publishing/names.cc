@@ -51,14 +51,16 @@ uint32_t number_given(const CatalogView& view, const std::string& name, uint64_t
 // has a number, and those who publish at once need not start again.
 class NewVersion {
  public:
-  NewVersion(Context& context, Snapshots& snapshots, const Caller& caller, const Json& request)
+  NewVersion(Context& context, Snapshots& snapshots, const Caller& caller, const Json& request, bool is_copy)
       : context_(context),
         caller_(caller),
         name_(dataset_of(request)),
         receipt_(receipt_key_of(request)),
         author_(author_of(context, caller, "publish", request)),
-        copies_(context.catalog.view(), request),
-        run_(copies_ ? copies_.first_run() : static_cast<uint32_t>(random_id())) {
+        origin_(is_copy ? origin_of(context.catalog.view(), request) : 0),
+        original_number_(is_copy ? number_of(request, "version") : 0),
+        run_(is_copy ? number_of(request, "run") : static_cast<uint32_t>(random_id())) {
+    if (is_copy && original_number_ == 0) fail(Fault::kInput, "a 'version' is at least 1");
     published_.set_kind(word_of(request, "kind"));
     published_.set_suffix(word_of(request, "suffix"));
     published_.set_request(request_id_of(request));
@@ -120,16 +122,19 @@ class NewVersion {
       if (number != 0) return;
       if (has_receipt) fail_reused();
       check_name(*table);
-      if (copies_ && (copies_.of(run_)->version <= table->last_published || table->find(run_) != nullptr))
-        fail(Fault::kConflict, "'{}' has had a version {} or a later one already", name_,
-             copies_.of(run_)->version);
+      if (origin_ != 0 && table->with_unseen().find(run_) != nullptr) {  // Another job was quicker.
+        number = original_number_;
+        return;
+      }
       if (table->find(run_) != nullptr) fail(Fault::kRetry, "another version has drawn the same run");
       if (caller_.gone()) fail(Fault::kRetry, "the upload was cancelled");
       hold(transaction);
-      number = copies_ ? copies_.of(run_)->version : table->last_published + 1;
+      number = origin_ != 0 ? original_number_ : table->last_published + 1;
       const pb::Change::Run entry = run_change({staging.write(), run_}, number, run.events);
       staging.publish(transaction, {&entry, 1});
-      put_published(transaction, name_, *table, time, published_, entry);
+      pb::Change change = origin_ != 0 ? unseen_change(name_, *table, origin_, true) : pb::Change();
+      *change.mutable_published() = published_;
+      put_new_change(transaction, name_, *table, time, std::move(change), {&entry, 1});
       sign_change(transaction, name_, *table, author_);
       put_receipt(transaction, receipt_, staging.write());
     };
@@ -157,7 +162,9 @@ class NewVersion {
   const std::string name_;
   const std::string receipt_;
   const pb::Author author_;
-  const Copies copies_;
+  // These two are 0 unless an import makes it. Then no reader sees it until the import's switch.
+  const uint64_t origin_;
+  const uint32_t original_number_;
   const uint32_t run_;
   pb::Published published_;
   std::set<std::pair<std::string, std::string>> held_;  // Each dataset and snapshot.
@@ -212,11 +219,11 @@ std::string addresses_in(const Context& context, std::span<const SegmentInfo> se
 }  // namespace
 
 Json publish(Context& context, Loads& loads, Snapshots& snapshots, const Caller& caller, const Json& request,
-             const Upload& upload) {
+             const Upload& upload, bool is_copy) {
   context.catalog.sync();
   return write_or_repeat(context, request, [&](bool is_repeat) -> Json {
     if (!is_repeat) {
-      NewVersion version(context, snapshots, caller, request);
+      NewVersion version(context, snapshots, caller, request, is_copy);
       return loads.store(caller, request, upload, false, nullptr,
                          std::bind_front(&NewVersion::prepare, &version),
                          std::bind_front(&NewVersion::publish, &version));

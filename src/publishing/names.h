@@ -7,8 +7,9 @@
 // stored, charged, noted and recovered as a load of one run is. Only clients know what its bytes mean.
 namespace corrow::dataset {
 
+// With `is_copy` it is the upload "import_published".
 Json publish(Context& context, Loads& loads, Snapshots& snapshots, const Caller& caller, const Json& request,
-             const Upload& upload);
+             const Upload& upload, bool is_copy = false);
 
 Json list_published(Context& context, const Caller& caller, const Json& request);
 

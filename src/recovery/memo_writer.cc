@@ -102,7 +102,8 @@ void add_tags(const CatalogView& view, size_t most, pb::Supplement& supplement) 
     const std::string dataset = path.substr(0, path.find('/'));
     const auto tag = view.get<pb::Tag>(std::string(key::kTags) + path);
     // A tag beyond the notes has not been acknowledged.
-    if (SnapshotId::parse(tag->snapshot()).value().revision <= noted_revision(view, dataset))
+    if (std::max(SnapshotId::parse(tag->snapshot()).value().revision, tag->follows()) <=
+        noted_revision(view, dataset))
       *supplement.add_tags() = named_tag(dataset, path.substr(dataset.size() + 1), *tag);
   }
 }

@@ -152,7 +152,8 @@ void forget_object(Transaction& transaction, ObjectId object) {
 
 bool is_settled(const CatalogView& view, const pb::Note::NamedTag& tag) {
   const auto saved = view.get<pb::Tag>(key::tags(tag.dataset()) + tag.name());
-  return saved ? saved->snapshot() == tag.snapshot()
+  // An import may move its tags, and its changes say where to.
+  return saved ? saved->snapshot() == tag.snapshot() || !saved->original().empty()
                : view.find(key::untagged(tag.dataset(), tag.name())) != nullptr;
 }
 
@@ -438,7 +439,9 @@ void Reinstatement::put_steps(const std::string& dataset, std::span<const pb::No
                               const std::multimap<uint64_t, RunState>& freed_live) const {
   Commits commits(*this, context_.options.keys_in_recovery_commit);
   for (const pb::Note::Step* step : steps) {
-    commits.add(kKeysBesides, step->ByteSizeLong(), [&, step](Transaction& transaction) {
+    const pb::Imported& imported = step->change().imported();
+    const size_t tags = imported.tags_size() + 2 * imported.untagged_size();
+    commits.add(kKeysBesides + tags, step->ByteSizeLong(), [&, step](Transaction& transaction) {
       for (auto [at, end] = freed_live.equal_range(step->revision()); at != end; ++at)
         transaction.put(key::version(at->second.id), at->second.version);
       put_step(transaction, dataset, *step);

@@ -245,7 +245,7 @@ bool was_deleted(const CatalogView& view, const std::string& dataset, const RunT
                  const std::set<uint32_t>& runs, uint64_t seen) {
   return std::ranges::any_of(std::views::iota(seen + 1, table.revision + 1), [&](uint64_t revision) {
     const auto change = change_at(view, dataset, revision);
-    return change->has_removal() && changes_table(*change) &&
+    return change->has_removal() && changes_table(*change) && !change->has_imported() &&
            std::ranges::equal(change->runs(), runs, {}, &pb::Change::Run::run);
   });
 }
@@ -292,7 +292,7 @@ Json delete_runs(Context& context, const Caller& caller, const pb::Author& autho
                    [&](const CatalogView& view, const std::string& dataset, const RunTable& table,
                        uint64_t seen) -> std::optional<Plan> {
                      if (was_deleted(view, dataset, table, runs, seen)) return std::nullopt;
-                     require_dataset(dataset, table);
+                     if (!runs.empty() || !table.staged) require_dataset(dataset, table);
                      return runs.empty()
                                 ? plan_all(dataset, table, holders_of(context, caller, view, dataset), seen)
                                 : plan_runs(dataset, table, runs, seen);
@@ -313,8 +313,12 @@ Json expire(Context& context, const Caller& caller, const pb::Author& author, co
       context, author, request,
       [&](const CatalogView& view, const std::string& dataset, const RunTable& table, uint64_t seen) {
         require_dataset(dataset, table);
-        return plan_expiry(view, dataset, wanted, holders_of(context, caller, view, dataset),
-                           expiry_in(request), seen);
+        Holders held = holders_of(context, caller, view, dataset);
+        for (const auto& [original, id] : last_import(view, dataset, table).cited())
+          held.emplace(SnapshotId::parse(id).value().revision, "a result at the first site");
+        // An unfinished import has superseded nothing.
+        return plan_expiry(view, dataset, wanted, held, expiry_in(request),
+                           table.staged ? std::min(seen, table.shown_revision) : seen);
       });
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/text.h"
+
 namespace corrow::dataset {
 namespace {
 
@@ -77,9 +79,6 @@ Numberings::Numberings(RunHistories& histories, const CatalogView& view, const s
     if (!finding.alike().empty()) named.emplace_back(std::from_range, finding.alike());
   }
   named.append_range(vouched | std::views::values);
-  for (const auto& [index, writes] : std::views::enumerate(named))
-    for (const uint64_t write : writes)
-      if (places_.contains(write)) add_within(places_[write], versions_.size() + index);
 
   for (auto&& [own, version] : std::views::enumerate(versions_)) {
     const auto other = places_.find(version.compared.same_as());
@@ -94,6 +93,25 @@ Numberings::Numberings(RunHistories& histories, const CatalogView& view, const s
     if (are_equal || !version.compared.gains()) add_within(own, other->second);
     if (are_equal || version.compared.gains()) add_within(other->second, own);
   }
+
+  writes_.assign_range(versions_ | std::views::transform([](const Version& each) { return each.id.write; }));
+  for (const auto& [own, record] : std::views::enumerate(records)) {
+    if (!record || record->original().empty()) continue;
+    const size_t original = place_for(leading_number<uint64_t>(record->original().substr(0, 16), 16));
+    add_within(own, original);
+    if (!record->original().ends_with("_live")) add_within(original, own);
+  }
+  for (const std::set<uint64_t>& writes : named) {
+    const size_t group = writes_.size();
+    writes_.push_back(0);
+    for (const uint64_t write : writes) add_within(place_for(write), group);
+  }
+}
+
+size_t Numberings::place_for(uint64_t write) {
+  const auto [found, is_new] = places_.try_emplace(write, writes_.size());
+  if (is_new) writes_.push_back(write);
+  return found->second;
 }
 
 void Numberings::add_within(size_t part, size_t whole) {
@@ -102,13 +120,14 @@ void Numberings::add_within(size_t part, size_t whole) {
 }
 
 const Numberings::Version* Numberings::find(uint64_t write) const {
-  return places_.contains(write) ? &versions_[places_.at(write)] : nullptr;
+  const auto found = places_.find(write);
+  return found != places_.end() && found->second < versions_.size() ? &versions_[found->second] : nullptr;
 }
 
 std::set<uint64_t> Numberings::writes_within(std::set<size_t> places) const {
   std::set<uint64_t> writes;
   for (const size_t place : reached(parts_, std::move(places)))
-    if (place < versions_.size()) writes.insert(versions_[place].id.write);
+    if (writes_[place] != 0) writes.insert(writes_[place]);
   return writes;
 }
 

@@ -30,7 +30,8 @@ void put_findings(Transaction& transaction, const std::string& dataset, const Ru
 // and those that a Finding gave to any of these. Two versions agree if they share one. So agreement is not
 // passed on: a trimmed version agrees with two longer ones that went on differently.
 //
-// Versions are named by their writes. One that the run never had agrees only with itself.
+// Versions are named by their writes. A copy also knows those of its origin, by their writes there.
+// Any other that the run never had agrees only with itself.
 class Numberings {
  public:
   // `unsaved` are findings that the catalog may lack.
@@ -67,15 +68,18 @@ class Numberings {
   std::string how_to_vouch(const std::string& dataset, uint64_t one, uint64_t other) const;
 
  private:
-  // Between places in `versions_`. The places after those stand for the groups that findings have named.
+  // Between places in `versions_`. The places after those stand for an origin's versions, and for the groups
+  // that findings have named.
   using Edges = std::multimap<size_t, size_t>;
 
   const Version* find(uint64_t write) const;
+  size_t place_for(uint64_t write);
   void add_within(size_t part, size_t whole);
   std::set<uint64_t> writes_within(std::set<size_t> places) const;
 
   std::vector<Version> versions_;
   std::map<uint64_t, size_t> places_;  // By write.
+  std::vector<uint64_t> writes_;       // By place. A group has 0.
   Edges wholes_;                       // From each version to whatever has all its events.
   Edges parts_;                        // The reverse.
   bool is_renumbered_elsewhere_ = false;

@@ -116,9 +116,10 @@ Json report_log(Context& context, const Caller& caller, const Json& request) {
     if (action.empty()) action = unsigned_action(*change, table);
     table = replay(view, dataset, table, revision);
     table.closed = {};  // A snapshot's id needs none, and each step would copy them all.
-    if (!action.empty()) {
+    if (!action.empty() && !change->imported().is_unseen()) {
       // No change says how far the live run had got.
-      const std::string snapshot = table.exists() ? snapshot_with(nullptr, table).text() : "";
+      const RunTable& shown = table.seen ? *table.seen : table;
+      const std::string snapshot = shown.exists() ? snapshot_with(nullptr, shown).text() : "";
       Json& entry = log.emplace_back(log_entry(action, change->author(), snapshot));
       if (change->has_time()) entry["time"] = change->time();
       for (const pb::Change::Run& run : change->runs()) entry["runs"].push_back(run.run());

@@ -25,7 +25,11 @@ const RunHistories::Index& RunHistories::index_of(const CatalogView& view, const
     index.secret = change->secret();
     if (change->removal().all()) index.deletions.push_back(index.revision);
     if (change->removal().has_expiry()) index.expiries.push_back(index.revision);
-    for (const pb::Finding& finding : change->findings()) index.findings.emplace(finding.run(), finding);
+    for (const pb::Finding& finding : change->findings())
+      index.findings.emplace(finding.run(), std::pair(index.revision, finding));
+    if (change->imported().is_unseen()) index.unseen.push_back(index.revision);
+    if (change->has_imported() && is_shown(*change)) index.unseen.resize(index.given_up);
+    if (is_shown(*change)) index.given_up = index.unseen.size();
     for (const pb::Change::Run& run : change->runs()) {
       const auto span = run.has_span() ? std::optional(from_record(run.span())) : std::nullopt;
       index.steps.emplace(run.run(), Step{index.revision, run.write(), run.version(), span});
@@ -38,34 +42,41 @@ std::vector<pb::Change::Run> RunHistories::whole(const CatalogView& view, const 
                                                  uint32_t run) {
   std::lock_guard lock(mutex_);
   std::vector<pb::Change::Run> history;
-  for (auto [at, end] = index_of(view, dataset).steps.equal_range(run); at != end; ++at) {
-    if (const Step& step = at->second; step.span)
+  const Index& index = index_of(view, dataset);
+  for (auto [at, end] = index.steps.equal_range(run); at != end; ++at) {
+    if (const Step& step = at->second; step.span && !index.is_unseen(step.revision))
       history.push_back(run_change({step.write, run}, step.version, step.span));
   }
   return history;
+}
+
+std::set<uint64_t> RunHistories::unexpired(const CatalogView& view, const std::string& dataset,
+                                           const Index& index, uint32_t run, uint64_t revision) {
+  const uint64_t deleted = last_up_to(index.deletions, revision);
+  const uint64_t expired = last_up_to(index.expiries, revision);
+  const auto change = expired > 0 ? change_at(view, dataset, expired) : std::make_shared<pb::Change>();
+  std::set<uint64_t> writes;
+  for (auto [at, end] = index.steps.equal_range(run); at != end && at->second.revision <= revision;) {
+    const Step& step = at++->second;
+    const uint64_t until = at != end && at->second.revision <= revision ? at->second.revision : UINT64_MAX;
+    if (step.version != 0 && step.revision >= deleted &&
+        leaves_any(change->removal().expiry(), step.revision, until))
+      writes.insert(step.write);
+  }
+  return writes;
 }
 
 std::vector<pb::Change::Run> RunHistories::kept(const CatalogView& view, const std::string& dataset,
                                                 uint32_t run, uint64_t revision) {
   std::lock_guard lock(mutex_);
   const Index& index = index_of(view, dataset);
-  const uint64_t deleted = last_up_to(index.deletions, revision);
-  std::vector<Step> steps;
-  for (auto [at, end] = index.steps.equal_range(run); at != end && at->second.revision <= revision; ++at) {
-    if (at->second.revision >= deleted) steps.push_back(at->second);
-    if (at->second.version == 0) steps.clear();
-  }
-  const uint64_t expired = last_up_to(index.expiries, revision);
-  const pb::Expiry expiry =
-      expired > 0 ? change_at(view, dataset, expired)->removal().expiry() : pb::Expiry();
-  std::set<uint64_t> shown;
-  for (size_t at = 0; at < steps.size(); ++at) {
-    if (leaves_any(expiry, steps[at].revision, at + 1 < steps.size() ? steps[at + 1].revision : UINT64_MAX))
-      shown.insert(steps[at].write);
-  }
+  const std::set<uint64_t> writes = unexpired(view, dataset, index, run, revision);
   std::vector<pb::Change::Run> history;
-  for (const Step& step : steps) {
-    if (step.span && shown.contains(step.write))
+  for (auto [at, end] = index.steps.equal_range(run); at != end && at->second.revision <= revision; ++at) {
+    const Step& step = at->second;
+    if (index.is_unseen(step.revision)) continue;
+    if (step.version == 0) history.clear();
+    if (step.span && writes.contains(step.write))
       history.push_back(run_change({step.write, run}, step.version, step.span));
   }
   return history;
@@ -83,8 +94,28 @@ uint64_t RunHistories::write_at(const CatalogView& view, const std::string& data
 std::vector<pb::Finding> RunHistories::findings(const CatalogView& view, const std::string& dataset,
                                                 uint32_t run) {
   std::lock_guard lock(mutex_);
-  const auto [first, end] = index_of(view, dataset).findings.equal_range(run);
-  return {std::from_range, std::ranges::subrange(first, end) | std::views::values};
+  const Index& index = index_of(view, dataset);
+  std::vector<pb::Finding> found;
+  for (auto [at, end] = index.findings.equal_range(run); at != end; ++at)
+    if (const auto& [revision, finding] = at->second; !index.is_unseen(revision)) found.push_back(finding);
+  return found;
+}
+
+std::optional<pb::Change::Run> RunHistories::find_kept(const CatalogView& view, const std::string& dataset,
+                                                       VersionId id) {
+  std::lock_guard lock(mutex_);
+  const Index& index = index_of(view, dataset);
+  if (!unexpired(view, dataset, index, id.run, index.revision).contains(id.write)) return std::nullopt;
+  for (auto [at, end] = index.steps.equal_range(id.run); at != end; ++at) {
+    if (const Step& step = at->second; step.span && step.write == id.write)
+      return run_change(id, step.version, step.span);
+  }
+  return std::nullopt;
+}
+
+bool RunHistories::is_unseen(const CatalogView& view, const std::string& dataset, uint64_t revision) {
+  std::lock_guard lock(mutex_);
+  return index_of(view, dataset).is_unseen(revision);
 }
 
 }  // namespace corrow::dataset

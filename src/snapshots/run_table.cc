@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "catalog/restore.h"
 
@@ -20,27 +21,39 @@ std::optional<Nanos> live_start(Transaction& transaction, const RunTable& table)
   return std::nullopt;
 }
 
-void put_new_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
-                    const AgreedTime& time, pb::Change change, std::span<const pb::Change::Run> runs) {
-  change.set_secret(random_id());
-  change.mutable_runs()->Add(runs.begin(), runs.end());
-  if (const auto now = time.now()) {
-    change.set_time(*now);
-    change.set_time_is_agreed(true);
+// Adds the entries that take every other run back to what readers have.
+void undo_unseen(const RunTable& table, pb::Change& change) {
+  const std::set own(std::from_range, change.runs() | std::views::transform(&pb::Change::Run::run));
+  if (const pb::Change::Run& first = change.runs(0);
+      first.version() != 0 && !first.has_span() && table.staged->find(first.run()) != nullptr)
+    fail(Fault::kConflict, "an unfinished import has run {}; run the import again", first.run());
+  for (const RunTable::Entry& entry : table.staged->closed) {
+    if (!own.contains(entry.id.run) && table.find(entry.id.run) == nullptr)
+      *change.add_runs() = run_change(entry.id, 0, std::nullopt);
   }
-  put_change(transaction, dataset, table.revision + 1, std::move(change));
+  for (const RunTable::Entry& entry : table.closed) {
+    const RunTable::Entry* staged = table.staged->find(entry.id.run);
+    if (!own.contains(entry.id.run) && (staged == nullptr || staged->id != entry.id))
+      *change.add_runs() = run_change(entry.id, entry.version, entry.span);
+  }
+  if (!change.has_watermark()) change.set_watermark(table.watermark);
+}
+
+void remove_tag(Transaction& transaction, const std::string& dataset, const std::string& name) {
+  pb::Tag removed;
+  if (const auto tag = transaction.get<pb::Tag>(key::tags(dataset) + name)) removed = *tag;
+  removed.clear_holds();
+  transaction.erase(key::tags(dataset) + name);
+  transaction.put(key::untagged(dataset, name), std::move(removed));
 }
 
 // The records that spare readers a search of all changes.
 void put_effects(Transaction& transaction, const std::string& dataset, uint64_t revision,
-                 const pb::Removal& removal) {
-  if (!removal.tag().empty()) {
-    pb::Tag removed;
-    if (const auto tag = transaction.get<pb::Tag>(key::tags(dataset) + removal.tag())) removed = *tag;
-    removed.clear_holds();
-    transaction.erase(key::tags(dataset) + removal.tag());
-    transaction.put(key::untagged(dataset, removal.tag()), std::move(removed));
-  }
+                 const pb::Change& change) {
+  for (const auto& [name, tag] : change.imported().tags()) transaction.put(key::tags(dataset) + name, tag);
+  for (const std::string& name : change.imported().untagged()) remove_tag(transaction, dataset, name);
+  const pb::Removal& removal = change.removal();
+  if (!removal.tag().empty()) remove_tag(transaction, dataset, removal.tag());
   if (removal.has_expiry()) transaction.put(key::expiry(dataset), removal.expiry());
   if (removal.packs().empty() && removal.versions().empty()) return;
   pb::Freeing freeing;
@@ -58,26 +71,33 @@ std::shared_ptr<const pb::Change> change_at(const CatalogView& view, const std::
   return change;
 }
 
-RunTable replay(const CatalogView& view, const std::string& dataset, const RunTable& from,
+const pb::Imported& last_import(const CatalogView& view, const std::string& dataset, const RunTable& table) {
+  if (table.last_switch == 0) return pb::Imported::default_instance();
+  return view.get<pb::Change>(key::change(dataset, table.last_switch))->imported();
+}
+
+RunTable replay(const CatalogView& view, const std::string& dataset, const RunTable& start,
                 uint64_t revision) {
-  RunTable table{.revision = revision,
-                 .secret = from.secret,
-                 .watermark = from.watermark,
-                 .live = from.live,
-                 .shown_revision = from.shown_revision,
-                 .shown_secret = from.shown_secret,
-                 .last_removal = from.last_removal,
-                 .is_deleted = from.is_deleted,
-                 .key = from.key,
-                 .is_published = from.is_published,
-                 .last_published = from.last_published};
+  const RunTable& from = start.with_unseen();
+  RunTable table = from;
+  table.revision = revision;
+  table.closed = {};
+  uint64_t first_unseen = 0;
   std::map<uint32_t, RunTable::Entry> changed;  // Those of version 0 have left.
   for (uint64_t step = from.revision + 1; step <= revision; ++step) {
     const auto change = change_at(view, dataset, step);
     table.secret = change->secret();
     if (change->has_removal()) table.last_removal = step;
     if (change->has_key() || change->removal().all()) table.key.assign_range(change->key().columns());
+    if (change->has_imported()) table.origin = change->imported().origin();
+    if (!change->imported().sequence().empty()) table.last_switch = step;
     if (!changes_table(*change)) continue;
+    if (is_shown(*change)) {
+      table.seen = nullptr;
+      first_unseen = 0;
+    } else if (!table.seen && first_unseen == 0) {
+      first_unseen = step;
+    }
     table.shown_revision = step;
     table.shown_secret = change->secret();
     table.is_deleted = change->removal().all();
@@ -86,7 +106,9 @@ RunTable replay(const CatalogView& view, const std::string& dataset, const RunTa
       for (const RunTable::Entry& entry : from.closed) changed[entry.id.run] = {entry.id};
       table.watermark = kNoWatermark;
       table.is_published = false;
+      table.origin = table.last_switch = 0;
     }
+    if (change->has_imported()) table.is_published = change->imported().is_published();
     if (change->has_watermark()) table.watermark = change->watermark();
     for (const pb::Change::Run& run : change->runs()) {
       RunTable::Entry entry{
@@ -118,6 +140,22 @@ RunTable replay(const CatalogView& view, const std::string& dataset, const RunTa
     next = place + (from.find(run) != nullptr ? 1 : 0);
   }
   table.closed.append(from.closed, next, from.closed.size());
+  if (first_unseen != 0)
+    table.seen = std::make_shared<RunTable>(replay(view, dataset, from, first_unseen - 1));
+  return table;
+}
+
+RunTable for_readers(RunTable table) {
+  if (!table.seen) return table;
+  table.staged = std::make_shared<RunTable>(table);
+  const auto seen = std::exchange(table.seen, nullptr);
+  table.watermark = seen->watermark;
+  table.closed = seen->closed;
+  table.shown_revision = seen->shown_revision;
+  table.shown_secret = seen->shown_secret;
+  table.is_deleted = !seen->exists();
+  table.is_published = seen->is_published;
+  table.last_published = seen->last_published;
   return table;
 }
 
@@ -148,7 +186,7 @@ std::shared_ptr<const RunTable> RunTables::latest(const CatalogView& view, const
   if (!newest || newest->revision > revision || !is_of_history(view, dataset, *newest))
     newest = std::make_shared<RunTable>();
   if (revision > newest->revision)
-    newest = std::make_shared<RunTable>(replay(view, dataset, *newest, revision));
+    newest = std::make_shared<RunTable>(for_readers(replay(view, dataset, *newest, revision)));
   return newest;
 }
 
@@ -249,6 +287,18 @@ void check_placement(Transaction& transaction, const RunTable& table, std::span<
   }
 }
 
+void put_new_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
+                    const AgreedTime& time, pb::Change change, std::span<const pb::Change::Run> runs) {
+  change.set_secret(random_id());
+  change.mutable_runs()->Add(runs.begin(), runs.end());
+  if (table.staged && !runs.empty() && !change.has_imported()) undo_unseen(table, change);
+  if (const auto now = time.now()) {
+    change.set_time(*now);
+    change.set_time_is_agreed(true);
+  }
+  put_change(transaction, dataset, table.revision + 1, std::move(change));
+}
+
 void put_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
                 const AgreedTime& time, std::span<const pb::Change::Run> runs,
                 std::optional<Nanos> watermark) {
@@ -281,15 +331,8 @@ void put_key(Transaction& transaction, const std::string& dataset, const RunTabl
   put_new_change(transaction, dataset, table, time, std::move(change), runs);
 }
 
-void put_published(Transaction& transaction, const std::string& dataset, const RunTable& table,
-                   const AgreedTime& time, pb::Published published, const pb::Change::Run& run) {
-  pb::Change change;
-  *change.mutable_published() = std::move(published);
-  put_new_change(transaction, dataset, table, time, std::move(change), {&run, 1});
-}
-
 void put_change(Transaction& transaction, const std::string& dataset, uint64_t revision, pb::Change change) {
-  put_effects(transaction, dataset, revision, change.removal());
+  put_effects(transaction, dataset, revision, change);
   transaction.put(key::change(dataset, revision), std::move(change));
   pb::Head head;
   head.set_format(kFormat);

@@ -36,7 +36,14 @@ struct RunTable {
   std::vector<std::string> key;  // The columns that were last declared to tell events of one time apart.
   bool is_published = false;     // Its runs are the versions of a published name.
   uint32_t last_published = 0;   // The highest number that one has ever had.
+  uint64_t origin = 0;           // Of the last import's changes, or 0 if there are none.
+  uint64_t last_switch = 0;      // The change that ended the last import, or 0.
+  // While an import is unfinished there are two tables. That of all changes names the one from before the
+  // import's. The latest table is the one for readers, and names that of all changes.
+  std::shared_ptr<const RunTable> seen;
+  std::shared_ptr<const RunTable> staged;
 
+  const RunTable& with_unseen() const { return staged ? *staged : *this; }
   bool exists() const { return revision > 0 && !is_deleted; }
 
   // Null unless the run is closed.
@@ -63,15 +70,24 @@ class RunTables {
 bool is_of_history(const CatalogView& view, const std::string& dataset, const RunTable& table);
 // False if it leaves the run table as it was.
 inline bool changes_table(const pb::Change& change) {
-  return !change.runs().empty() || change.removal().all();
+  return !change.runs().empty() || change.removal().all() || change.imported().makes_snapshot();
+}
+// Whether readers have the table of all changes after it.
+inline bool is_shown(const pb::Change& change) {
+  return changes_table(change) && !change.imported().is_unseen();
 }
 
 // The view must have it.
 std::shared_ptr<const pb::Change> change_at(const CatalogView& view, const std::string& dataset,
                                             uint64_t revision);
 
+// What the switch of the last import said, or nothing. It lasts as long as the view.
+const pb::Imported& last_import(const CatalogView& view, const std::string& dataset, const RunTable& table);
+
 // The table after the changes that follow `from`, up to `revision`. The view must have them.
 RunTable replay(const CatalogView& view, const std::string& dataset, const RunTable& from, uint64_t revision);
+// That table as readers have it: without what an unfinished import has changed.
+RunTable for_readers(RunTable table);
 
 // 0 if there is no such dataset.
 uint64_t latest_revision(const CatalogView& view, const std::string& dataset);
@@ -95,7 +111,8 @@ void refuse_friend(const CatalogView& view, const RunTable& table);
 // Throws kConflict if the closed runs `runs` would overlap other runs, or come after the live run.
 void check_placement(Transaction& transaction, const RunTable& table, std::span<const pb::Change::Run> runs);
 
-// Makes the revision that follows `table`. A `watermark` takes the table's back.
+// Makes the revision that follows `table`. A `watermark` takes the table's back. A change of the runs also
+// undoes an unfinished import's.
 void put_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
                 const AgreedTime& time, std::span<const pb::Change::Run> runs,
                 std::optional<Nanos> watermark = std::nullopt);
@@ -108,9 +125,9 @@ void put_repeat(Transaction& transaction, const std::string& dataset, const RunT
 // The same for a load that declares the dataset's key. It may have no runs.
 void put_key(Transaction& transaction, const std::string& dataset, const RunTable& table,
              const AgreedTime& time, std::span<const std::string> key, std::span<const pb::Change::Run> runs);
-// The same for a version of a published name.
-void put_published(Transaction& transaction, const std::string& dataset, const RunTable& table,
-                   const AgreedTime& time, pb::Published published, const pb::Change::Run& run);
+// The same for any change.
+void put_new_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
+                    const AgreedTime& time, pb::Change change, std::span<const pb::Change::Run> runs);
 // The same for a change that has its secret. `revision` follows the latest.
 void put_change(Transaction& transaction, const std::string& dataset, uint64_t revision, pb::Change change);
 

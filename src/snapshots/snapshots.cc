@@ -28,16 +28,6 @@ void require_dataset(const std::string& dataset, const RunTable& table) {
     fail(Fault::kInput, "'{0}' is a published name, and no dataset; read it as corrow://{0}", dataset);
 }
 
-void check_tag_name(const std::string& name) {
-  if (name.empty() || name.size() > kMaxNameBytes ||
-      std::ranges::any_of(name, [](unsigned char c) { return std::iscntrl(c); })) {
-    fail(Fault::kInput, "a tag has 1 to {} bytes and no control characters", kMaxNameBytes);
-  }
-  if (name == kLatest || SnapshotId::parse(name)) {
-    fail(Fault::kInput, "'{}' already names a snapshot, so it can't be a tag", name);
-  }
-}
-
 // Json's own insertion looks through all earlier keys.
 void add_new_key(Json& object, std::string key, Json value) {
   object.get_ref<Json::object_t&>().emplace_back(std::move(key), std::move(value));
@@ -116,6 +106,16 @@ std::string name_to_describe(Context& context, const Json& request) {
 }
 
 }  // namespace
+
+void check_tag_name(const std::string& name) {
+  if (name.empty() || name.size() > kMaxNameBytes ||
+      std::ranges::any_of(name, [](unsigned char c) { return std::iscntrl(c); })) {
+    fail(Fault::kInput, "a tag has 1 to {} bytes and no control characters", kMaxNameBytes);
+  }
+  if (name == kLatest || SnapshotId::parse(name)) {
+    fail(Fault::kInput, "'{}' already names a snapshot, so it can't be a tag", name);
+  }
+}
 
 std::optional<Snapshot> Snapshots::find(const CatalogView& view, const std::string& dataset,
                                         const std::string& name) {

@@ -35,4 +35,7 @@ class Snapshots {
 // The answer to a write that `table` holds.
 Json written(const CatalogView& view, const RunTable& table);
 
+// Throws kInput.
+void check_tag_name(const std::string& name);
+
 }  // namespace corrow::dataset

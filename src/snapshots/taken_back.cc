@@ -12,8 +12,8 @@ std::vector<TakenBack> times_taken_back(const CatalogView& view, const std::stri
   auto last_end = [&] { return ends.empty() ? 0 : *ends.rbegin(); };
   std::optional<VersionId> live;
   RunTable table;
+  Nanos shown_end = 0;
   for (uint64_t step = 1; step <= revision; ++step) {
-    const Nanos end = last_end();
     const auto change = change_at(view, dataset, step);
     if (change->removal().all()) end_of_run.clear(), ends.clear();
     for (const pb::Change::Run& run : change->runs()) {
@@ -25,12 +25,14 @@ std::vector<TakenBack> times_taken_back(const CatalogView& view, const std::stri
       else
         live = VersionId{run.write(), run.run()};
     }
-    if (last_end() >= end) continue;
+    if (!is_shown(*change)) continue;
+    const Nanos end = std::exchange(shown_end, last_end());
+    if (shown_end >= end) continue;
     // Behind a live run no time comes free. One that starts in such time gets a new id: see rewind_for().
     const auto open = live ? view.read<pb::Version>(key::version(*live)) : nullptr;
     if (open && open->live().has_span()) continue;
     table = replay(view, dataset, table, step - 1);
-    RunTable closed = table;
+    RunTable closed = for_readers(table);
     closed.live.reset();
     found.push_back({step, {last_end(), end}, current_snapshot(view, closed)});
   }

@@ -76,7 +76,8 @@ class Tally {
       const auto version = read(id);
       if (!version) return false;
       if (version->inherits_from() != 0)
-        return std::ranges::contains(line, VersionId{version->inherits_from(), id.run});
+        return !version->adds_records() &&
+               std::ranges::contains(line, VersionId{version->inherits_from(), id.run});
       return version->raw_digest() == 0 || records.contains(id);
     };
     if (stored == all || std::ranges::all_of(line, adds_nothing)) return stored;

@@ -11,7 +11,7 @@ from corrow.wire import Call, encode
 # These leave out what is hidden, or name no dataset.
 FOR_THE_BARRED = {"revision", "datasets", "requests", "status", "cancel", "fetch", "holders"}
 FOR_READERS = FOR_THE_BARRED | {"snapshot", "runs", "losses", "tags", "renumbered", "ranges"}
-FOR_READERS |= {"log", "changes", "readers", "usage", "published", "search"}
+FOR_READERS |= {"log", "changes", "readers", "usage", "published", "search", "stored_values"}
 
 
 def act(db, name):

@@ -1,9 +1,7 @@
 """Writing a dataset's snapshots into a folder. The manifest comes last, and names only whole files."""
 
-import warnings
-import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,12 +10,12 @@ import pyarrow as pa
 from corrow import fetch
 from corrow.atomic import PathLike
 from corrow.connection import Connection
-from corrow.errors import ConflictError
+from corrow.errors import ConflictError, InputError
 from corrow.progress import Progress
-from corrow.second_site import names, restrictions
+from corrow.second_site import names
 from corrow.second_site.folder import Folder
 from corrow.second_site.history import History
-from corrow.second_site.pieces import RunFiles, schema_of, stored_rows
+from corrow.second_site.pieces import RunFiles, schema_of, stored_rows, stored_values
 from corrow.second_site.shares import for_each, share_of
 from corrow.wire import Json
 
@@ -45,9 +43,10 @@ class _Snapshots:
 
     def __init__(self, db: Connection, dataset: str, known_citations: Json) -> None:
         self.citations = names.citations(db, dataset, known_citations)
-        self.tags: Json = db.read("tags", dataset=dataset)["tags"]
-        self.latest: str = db.read("snapshot", dataset=dataset, brief=True)["id"]
         self.history = History(db, dataset)
+        if self.history.latest is None:
+            raise InputError(f"there is no dataset {dataset!r}")
+        self.tags, self.latest = self.history.tags, self.history.latest
         self.runs: dict[str, dict[int, str]] = {}
         self.versions: dict[int, dict[str, _Stored]] = defaultdict(dict)
         cited = [snapshot for some in self.citations.values() for snapshot in some]
@@ -62,14 +61,17 @@ class _Snapshots:
 
     def numbered(self, run: int, numbering: str) -> list[str]:
         """Every version of the run with that numbering, even one that has expired."""
-        return [each["id"] for each in self._ever(run) if each.get("numbering") == numbering]
-
-    def is_renumbered(self, run: int) -> bool:
-        return len({each.get("numbering") for each in self._ever(run)}) > 1
-
-    def _ever(self, run: int) -> list[Json]:
         live = self.history.current.get(run)
-        return [*self.history.versions(run), *([live] if live and not live["span"] else [])]
+        ever = [*self.history.versions(run), *([live] if live and not live["span"] else [])]
+        return [each["id"] for each in ever if each.get("numbering") == numbering]
+
+    def lines(self) -> Json:
+        """The ids of the versions that each run can be reverted to, if it has several."""
+        return {
+            str(run): [each["id"] + ("" if "of" in each else f"_{each['span'][1]}") for each in line.values()]
+            for run, line in self.history.lines(since=self.history.revision).items()
+            if len(line) > 1
+        }
 
 
 def export(db: Connection, place: PathLike, part: Sequence[int] | None) -> Json:
@@ -80,7 +82,10 @@ def export(db: Connection, place: PathLike, part: Sequence[int] | None) -> Json:
         history = History(db, db.dataset)
         if history.origin and earlier.get("origin", history.origin) != history.origin:
             raise ConflictError(f"{folder} holds another dataset of this name: export to a new folder")
-        if history.is_published or earlier.get("kind") == "published":
+        is_withdrawn = not history.latest and any(
+            each["action"] == "unpublish" for each in history.changes[-1:]
+        )
+        if history.is_published or is_withdrawn or earlier.get("kind") == "published":
             manifest = names.export(history, folder, is_own)
         else:
             manifest = _Export(db, folder, earlier.get("citations", {})).run(is_own)
@@ -88,11 +93,21 @@ def export(db: Connection, place: PathLike, part: Sequence[int] | None) -> Json:
             manifest = {
                 "dataset": db.dataset,
                 "origin": history.origin,
-                **restrictions.described(db, manifest),
+                **_restrictions(db, manifest),
                 **manifest,
             }
             folder.write_manifest(manifest)
         return folder.report(manifest is not None)
+
+
+def _restrictions(db: Connection, manifest: Json) -> Json:
+    """Its `readers` and `open`, and the origin of each dataset that it is `hidden_with`."""
+    of = manifest.get("of")
+    sources = {of["dataset"]: of["origin"]} if of else manifest.get("origins", {})
+    hidden = {
+        name: origin for name, origin in sources.items() if not db.read("readers", dataset=name)["open"]
+    }
+    return db.read("readers") | {"hidden_with": hidden}
 
 
 class _Export:
@@ -133,29 +148,33 @@ class _Export:
         if base:
             manifest["of"] = {"dataset": base.history.dataset, "origin": base.history.origin}
         else:
-            manifest["renumbered"] = [run for run in sorted(self._entries) if own.is_renumbered(run)]
+            known = own.history.numberings
+            manifest["renumbered"] = [
+                run for run in sorted(self._entries) if known.get(run, {}).get("renumbered")
+            ]
+            manifest["numberings"] = {str(run): each["groups"] for run, each in known.items()}
+        manifest |= {"sequence": own.history.sequence, "lines": own.lines()}
         manifest |= {"key": own.history.key, "latest": own.latest, "tags": own.tags}
         return manifest | {"citations": own.citations, "snapshots": snapshots, "versions": versions}
 
     def _export_run(self, run: int) -> None:
         files, versions = RunFiles(self._folder, run), [*self._own.versions[run].values()]
         most = {each.made["id"]: each.run["rows"] for each in versions}  # The later are the longer.
-        entries = {}
+        entries, sources = {}, {}
         for stored in sorted(versions, key=lambda each: -most[each.made["id"]]):
-            own = (
-                self._add_values(files, stored, self._base) if self._base else self._add_events(files, stored)
-            )
+            own = self._add_values(files, stored) if self._base else self._add_events(files, stored)
             numbered = (self._base or self._own).numbered(run, stored.made["numbering"])
-            span = None if self._base else [stored.run["start"], stored.run["end"]]
             entry, description = files.versions[own]
-            entries[stored.id] = {
-                "id": own,
-                "rows": description["rows"],
-                "span": span,
-                "numbered_as": numbered,
-                **entry,
-            }
-        self._entries[run] = entries
+            entry = {"id": own, "rows": description["rows"], "span": None, "numbered_as": numbered, **entry}
+            if self._base:
+                added_to, exported = stored.made["added_to"], self._base.versions[run].values()
+                fits = added_to is not None and any(each.made["id"] in numbered for each in exported)
+                entry |= {"id": f"{own}@{added_to}", "added_to": added_to, "fits": fits}
+            else:
+                entry["span"] = [stored.run["start"], stored.run["end"]]
+            entries[stored.id], sources[stored.id] = entry, len(description.get("within", ()))
+        # An import stores equally large versions in this order, so those that can inherit records come last.
+        self._entries[run] = {key: entries[key] for key in sorted(entries, key=sources.__getitem__)}
 
     def _add_events(self, files: RunFiles, stored: _Stored) -> str:
         if stored.id in files.versions:
@@ -166,8 +185,7 @@ class _Export:
         starts = [_first_pieces(each["pieces"], run["rows"]) for each in others if each["write"] == write]
         pieces = max(starts, key=_rows_in, default=[])
         schema = schema_of(run["columns"]).append(pa.field("address", fetch.ADDRESS))
-        request = {"dataset": self._db.dataset, "snapshot": stored.snapshot}
-        tables = stored_rows(self._db, request, schema, run["run"], stored.rows[_rows_in(pieces) :])
+        tables = stored_rows(self._db, stored.snapshot, schema, run["run"], stored.rows[_rows_in(pieces) :])
         pieces = [*pieces, *files.add_pieces(self._db, write, _rows_in(pieces), tables)]
         description = _describe(stored, stored.id, pieces) | {"recorded": run["recorded"], "end": run["end"]}
         description |= {"declared": stored.made["declared"], "vouched": stored.made["vouched"] or run["live"]}
@@ -179,42 +197,13 @@ class _Export:
         files.add_version(description | {"within": within})
         return stored.id
 
-    def _add_values(self, files: RunFiles, stored: _Stored, base: _Snapshots) -> str:
-        """A friend is read through the versions that it holds for, and those may lack some of its events."""
+    def _add_values(self, files: RunFiles, stored: _Stored) -> str:
         write, run = stored.made["id"], stored.run
-        versions = (each for each in base.versions[run["run"]].values() if each.rows)
-        fitting = [each for each in versions if each.made["numbering"] == stored.made["numbering"]]
-        fitting.sort(key=lambda each: (-each.run["rows"], each.id))
-        partial = f"{write}_{zlib.crc32(' '.join(each.id for each in fitting).encode())}"
-        if not fitting:
-            warnings.warn(
-                f"run {run['run']} of {self._db.dataset!r} fits no exported snapshot, so its values are left "
-                f"out. To keep them, tag {run['of']}",
-                stacklevel=2,
-            )
-        for own in (write, partial) if fitting else (partial,):
-            if own in files.versions:
-                return own
-        pieces = list(files.add_pieces(self._db, write, 0, self._values(stored, base, fitting)))
-        own = write if _rows_in(pieces) == run["rows"] else partial
-        files.add_version(_describe(stored, own, pieces) | {"fits": bool(fitting)})
-        return own
-
-    def _values(self, stored: _Stored, base: _Snapshots, fitting: list[_Stored]) -> Iterator[pa.Table]:
-        schema, count = schema_of(stored.run["columns"]), 0
-        seen: list[np.ndarray] = []
-        for events in fitting:
-            if count == stored.run["rows"]:
-                return
-            earlier = np.concatenate([np.empty(0, np.uint64), *seen])
-            request: Json = {"dataset": base.history.dataset, "snapshot": events.snapshot}
-            request["search"] = {"friends": [f"{self._db.dataset}@{stored.snapshot}"]}
-            for table in stored_rows(self._db, request, schema, stored.run["run"], events.rows):
-                given = np.any([column.is_valid().to_numpy() for column in table.columns[2:]], axis=0)
-                if len(table := table.filter(given & ~np.isin(table["event"].to_numpy(), earlier))):
-                    count += len(table)
-                    seen += [table["event"].to_numpy()] if events is not fitting[-1] else []
-                    yield table
+        if write not in files.versions:
+            tables = stored_values(self._db, stored.snapshot, schema_of(run["columns"]), run["run"])
+            pieces = list(files.add_pieces(self._db, write, 0, tables))
+            files.add_version(_describe(stored, write, pieces) | {"fits": True})
+        return str(write)
 
 
 def _describe(stored: _Stored, own: str, pieces: list[Json]) -> Json:

@@ -2,21 +2,19 @@
 
 import hashlib
 import json
-import os
 import re
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
-from pathlib import Path
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from corrow import extras
-from corrow.atomic import PathLike, replacing
+from corrow.atomic import PathLike
 from corrow.errors import Error, InputError
 from corrow.progress import Progress
+from corrow.second_site.stores import Store
 from corrow.wire import Json, encode
 
 _FORMAT = 1
@@ -37,9 +35,9 @@ class Folder:
     def __init__(self, place: PathLike, name: str, progress: Progress) -> None:
         if not _NAME.fullmatch(name):
             raise InputError(f"a dataset named {name!r:.200} can't have a folder")
-        self._system, root = _open(place)
-        self._root = f"{root.rstrip('/')}/{name}"
-        self._shown = f"{os.fspath(place).rstrip('/')}/{name}"
+        self._store = Store(place)
+        self._system, self._root = self._store.system, f"{self._store.root}/{name}"
+        self._shown = f"{self._store.shown}/{name}"
         self._progress, self._lock = progress, threading.Lock()
         self._moved = {"files": 0, "bytes": 0}
 
@@ -52,9 +50,8 @@ class Folder:
     def listed(self, inside: str) -> dict[str, Json]:
         """The entries of the files there, by path. Nothing is read."""
         with self._naming(inside, "list"):
-            self._system.invalidate_cache()
             try:
-                found = self._system.ls(f"{self._root}/{inside}", detail=True)
+                found = self._store.listed(f"{self._root}/{inside}")
             except FileNotFoundError:
                 return {}
         sizes = {f"{inside}/{each['name'].rpartition('/')[2]}": each["size"] for each in found}
@@ -66,7 +63,8 @@ class Folder:
 
     def write(self, stem: str, suffix: str, data: Any) -> Json:
         digest = hashlib.sha256(data).hexdigest()
-        self._put(path := f"{stem}.{digest}{suffix}", data)
+        with self._naming(path := f"{stem}.{digest}{suffix}", "write"):
+            self._store.put(f"{self._root}/{path}", data)
         self._count(len(data))
         return {"path": path, "bytes": len(data), "sha256": digest}
 
@@ -90,7 +88,7 @@ class Folder:
 
     def read(self, entry: Json, *, counts: bool = True) -> bytes:
         with self._naming(path := self._checked(entry), "read"):
-            data: bytes = self._system.cat_file(f"{self._root}/{path}")
+            data = self._store.get(f"{self._root}/{path}")
         if hashlib.sha256(data).hexdigest() != entry["sha256"]:
             raise self.damaged(path)
         if counts:
@@ -112,7 +110,7 @@ class Folder:
     def manifest(self) -> Json | None:
         with self._naming(_MANIFEST, "read"):
             try:
-                text = self._system.cat_file(f"{self._root}/{_MANIFEST}")
+                text = self._store.get(f"{self._root}/{_MANIFEST}")
             except FileNotFoundError:
                 return None
         try:
@@ -130,9 +128,8 @@ class Folder:
         if manifest == self.manifest():
             return
         text = json.dumps(manifest | {"sha256": hashlib.sha256(encode(manifest)).hexdigest()}, indent=1)
-        self._put(draft := f".{_MANIFEST}.{os.urandom(4).hex()}", text.encode())
         with self._naming(_MANIFEST, "write"):
-            self._system.mv(f"{self._root}/{draft}", f"{self._root}/{_MANIFEST}")
+            self._store.replace(f"{self._root}/{_MANIFEST}", text.encode())
 
     def damaged(self, path: str) -> FileError:
         return FileError(f"{self}/{path} is damaged: copy it anew, or delete it and export again")
@@ -142,21 +139,6 @@ class Folder:
             raise FileError(f"{self} names {path!r:.200}, which is no file of an export")
         return path
 
-    def _put(self, path: str, data: Any) -> None:
-        whole = f"{self._root}/{path}"
-        with self._naming(path, "write"):
-            self._system.makedirs(whole.rpartition("/")[0], exist_ok=True)
-            if "file" not in self._system.protocol:
-                self._system.pipe_file(whole, bytes(data))
-                return
-            with replacing(whole) as draft:
-                draft.write_bytes(data)
-            descriptor = os.open(Path(whole).parent, os.O_RDONLY)
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
-
     def _count(self, size: int) -> None:
         with self._lock:
             self._moved["files"] += 1
@@ -165,24 +147,23 @@ class Folder:
 
     @contextmanager
     def _naming(self, path: str, verb: str) -> Iterator[None]:
-        try:
-            yield
-        except Error:
-            raise
-        except Exception as error:  # Each of fsspec's stores has its own.
-            if isinstance(error, FileNotFoundError) and verb == "read":
+        with self._store.turn(f"{verb} {self}/{path}"):
+            try:
+                yield
+            except FileNotFoundError:
+                if verb != "read":
+                    raise
                 raise FileError(f"{self}/{path} is missing: copy it anew, or export again") from None
-            raise Error(f"can't {verb} {self}/{path}: {error}") from error
 
 
 def datasets_in(place: PathLike) -> list[str]:
-    system, root = _open(place)
-    return sorted(path.split("/")[-2] for path in system.glob(f"{root.rstrip('/')}/*/{_MANIFEST}"))
-
-
-def _open(place: PathLike) -> tuple[Any, str]:
-    try:
-        system, root = extras.require("fsspec.core", "files").url_to_fs(os.fspath(place))
-    except (ImportError, ValueError) as error:
-        raise InputError(f"can't open {place}: {error}") from None
-    return system, root
+    """As far as the store tells: many a web server lists no folders."""
+    store = Store(place)
+    with suppress(Error), store.turn("list"):
+        names = {path.rstrip("/").rpartition("/")[2] for path in store.system.ls(store.root, detail=False)}
+        return sorted(
+            name
+            for name in filter(_NAME.fullmatch, names)
+            if store.system.exists(f"{store.root}/{name}/{_MANIFEST}")
+        )
+    return []

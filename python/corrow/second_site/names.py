@@ -2,7 +2,8 @@
 
 import re
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -13,9 +14,10 @@ from corrow.connection import Connection
 from corrow.errors import ConflictError, InputError
 from corrow.lookup import Lookup
 from corrow.origin import Origin
-from corrow.second_site.copies import find_copy, tags_of
+from corrow.second_site.copies import find_copy
 from corrow.second_site.folder import Folder
 from corrow.second_site.history import History
+from corrow.second_site.switch import Switch
 from corrow.wire import Json
 
 
@@ -38,8 +40,17 @@ def citations(db: Connection, dataset: str, known: Json) -> dict[str, list[str]]
     return found
 
 
+@contextmanager
+def _reading_result() -> Iterator[None]:
+    """The cluster takes any bytes for a result."""
+    try:
+        yield
+    except (TypeError, AttributeError, LookupError, ValueError, RecursionError) as error:
+        raise InputError(f"a published result is malformed: {error!r:.200}") from None
+
+
 def _cited_by(db: Connection, result: str, dataset: str) -> list[str]:
-    with published.brief_copy_of(db, result) as copy:
+    with _reading_result(), published.brief_copy_of(db, result) as copy:
         held = [str(name).partition("@") for name in saved.read_origin(copy.path).snapshots]
     own = [snapshot for name, _, snapshot in held if name == dataset]
     return [db.read("snapshot", dataset=dataset, snapshot=each, brief=True)["id"] for each in own]
@@ -64,49 +75,57 @@ def export(history: History, folder: Folder, is_own: Callable[[int], bool]) -> J
     files = whole()
     for version in versions:
         if is_own(version["version"]) and key_of(version) not in files:
-            with published.brief_copy_of(history.db, f"{history.dataset}@{version['version']}") as copy:
+            name = f"{history.dataset}@{version['version']}"
+            with _reading_result(), published.brief_copy_of(history.db, name) as copy:
                 folder.write(key_of(version)[0], version["suffix"], copy.path.read_bytes())
     files = whole()
     if not all(key_of(version) in files for version in versions):
         return None
     held = sorted({name for version in versions for name in version["holds"]})
+    used = {each.partition("@")[0] for version in versions for each in version["uses"]} - {history.dataset}
     return {
         "kind": "published",
-        "versions": [version | files[key_of(version)] for version in versions],
-        "unpublished": [
-            _name(made) for made in history.changes if made["version"] and made["run"] not in history.current
+        "hidden_names": [
+            name for name in sorted(used) if not history.db.read("readers", dataset=name)["open"]
         ],
+        "sequence": history.sequence,
+        "versions": [version | files[key_of(version)] for version in versions],
+        "unpublished": [_name(made) for made in _ever(history) if made["run"] not in history.current],
         "origins": {name: History(history.db, name).origin for name in held},
     }
 
 
-class Import:
-    def __init__(self, db: Connection, folder: Folder, manifest: Json) -> None:
-        self._db, self._folder, self._manifest = db, folder, manifest
-        self._here = History(db, db.dataset)
-        exported = [*map(_name, manifest["versions"]), *manifest["unpublished"]]
-        had = [_name(made) for made in self._here.changes if made["version"]]
-        self._wanted = [version for version in manifest["versions"] if _name(version) not in had]
-        if self._wanted and any(name not in exported for name in had):
-            raise ConflictError(
-                f"{db.dataset!r} has versions or runs that are not from {folder}: import under another name"
-            )
-
-    def run(self, _: Callable[[int], bool]) -> bool:
-        """Versions come in order, so any job loads all that are left."""
-        db = self._db
-        for version in self._wanted:
-            content = publishing.Content(version["kind"], version["suffix"], self._folder.read(version))
+def import_versions(here: History, folder: Folder, manifest: Json) -> bool:
+    """Any job stores all that are left. A version that was unpublished here stays so."""
+    db, switch = here.db, Switch(here, manifest, {})
+    exported = {each["run"]: _name(each) for each in [*manifest["versions"], *manifest["unpublished"]]}
+    dropped = {each["run"] for each in here.changes if not each["version"] and each["action"] == "import"}
+    had = {made["run"]: _name(made) for made in _ever(here) if made["run"] not in dropped}
+    new = [version for version in manifest["versions"] if version["run"] not in had]
+    if new and any(exported.get(run) != name for run, name in had.items()):
+        raise ConflictError(
+            f"{db.dataset!r} has versions or runs that are not from {folder}: import under another name"
+        )
+    for version in new:
+        if version["run"] not in here.staged:
+            data, uses = folder.read(version), tuple(version.get("uses", ()))
+            content = publishing.Content(version["kind"], version["suffix"], data, uses=uses)
             if content.kind == "result":
-                content = _moved(db, content, self._manifest["origins"])
-            publishing.upload(
-                db, db.dataset, content, {"message": version["message"], "copies": [_name(version)]}
-            )
-        for made in self._here.current.values():
-            if _name(made) in self._manifest["unpublished"]:
-                with db.new_request() as request:
-                    db.action("unpublish", version=made["version"], request=request)
-        return True
+                content = _moved(db, content, manifest["origins"])
+            request = {"op": "import_published", "origin": manifest["origin"], "message": version["message"]}
+            publishing.upload(db, db.dataset, content, request | _name(version))
+    staged = History(db, db.dataset).staged
+    standing = {*here.current, *(version["run"] for version in new)}
+    standing -= {version["run"] for version in manifest["unpublished"]}
+    if standing - staged.keys():
+        raise ConflictError(f"{db.dataset!r} was changed during the import; run it again")
+    if staged:
+        switch.make({run: staged[run]["id"] for run in standing}, {}, set())
+    return True
+
+
+def _ever(history: History) -> list[Json]:
+    return [made for made in history.changes if made["version"] and not made["unseen"]]
 
 
 def _name(version: Json) -> Json:
@@ -117,7 +136,7 @@ def _name(version: Json) -> Json:
 def _moved(db: Connection, result: publishing.Content, origins: Json) -> publishing.Content:
     if result.suffix not in published.SUFFIXES["result"]:
         raise InputError(f"a published result is in no {result.suffix!r:.20} file")
-    with TemporaryDirectory(prefix="corrow-") as folder:
+    with TemporaryDirectory(prefix="corrow-") as folder, _reading_result():
         (path := Path(folder, f"result{result.suffix}")).write_bytes(result.data)
         origin = saved.read_origin(path)
         origin = origin.moved({name: _copy_of(db, name, origins) for name in origin.snapshots})
@@ -131,10 +150,8 @@ def _moved(db: Connection, result: publishing.Content, origins: Json) -> publish
 def _copy_of(db: Connection, name: str, origins: Json) -> str:
     dataset, snapshot = name.split("@")
     copy = find_copy(db, dataset, origins[dataset])
-    standing = copy.read("tags")["tags"]
-    for tag, mark in tags_of(copy, origins[dataset]).items():
-        if mark and mark.what == snapshot and tag in standing:
-            return f"{copy.dataset}@{standing[tag]}"
+    if own := dict(copy.copy["snapshots"]).get(snapshot):
+        return f"{copy.dataset}@{own}"
     raise InputError(f"a result needs the snapshot {name}: export and import {dataset!r} again first")
 
 

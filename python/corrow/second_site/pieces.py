@@ -12,12 +12,14 @@ from numpy.typing import NDArray
 
 from corrow import fetch, parts, pointers, workers
 from corrow.connection import Connection
+from corrow.gateways import Patience
 from corrow.second_site.folder import FileError, Folder
-from corrow.wire import Json, encode
+from corrow.wire import Call, Json, encode
 
 PIECE_BYTES = 16 << 20
 RECORD_FILE_BYTES = 16 << 20
 _BATCH_BYTES = 8 << 20
+_PATIENCE_SECONDS = 5.0
 _LABELS = ["event", "address"]
 
 
@@ -26,14 +28,17 @@ def schema_of(columns: Json) -> pa.Schema:
 
 
 def stored_rows(
-    db: Connection, request: Json, schema: pa.Schema, run: int, rows: range
+    db: Connection, snapshot: str, schema: pa.Schema, run: int, rows: range
 ) -> Iterator[pa.Table]:
-    """These rows of the snapshot that `request` names, a piece at a time."""
-    search = request.get("search", {}) | {
-        "runs": [run],
-        "columns": [f"prompt_{name}" for name in schema.names],
+    """These rows of the snapshot, a piece at a time."""
+    search = {"runs": [run], "columns": [f"prompt_{name}" for name in schema.names]}
+    request = {
+        "op": "search",
+        "dataset": db.dataset,
+        "snapshot": snapshot,
+        "output": "rows",
+        "search": search,
     }
-    request = request | {"op": "search", "output": "rows", "search": search}
     step = max(PIECE_BYTES // sum(max(field.type.bit_width // 8, 1) for field in schema), 1)
 
     def read(first: int) -> pa.Table:
@@ -44,6 +49,19 @@ def stored_rows(
         return table.select(search["columns"]).rename_columns(schema.names).cast(schema).combine_chunks()
 
     return workers.read_ahead(map(read, rows[::step]))
+
+
+def stored_values(db: Connection, snapshot: str, schema: pa.Schema, run: int) -> Iterator[pa.Table]:
+    """All that a friend has for the run, a piece at a time."""
+    request = {"op": "stored_values", "dataset": db.dataset, "snapshot": snapshot, "run": run, "from": 0}
+
+    def read(call: Call) -> pa.Table:
+        return pa.Table.from_batches([batch for batch, _ in call.download(encode(request))])
+
+    while request["from"] != 2**64 and len(table := db.gateways.once(read, Patience(_PATIENCE_SECONDS))):
+        runs = pa.repeat(pa.scalar(run, pa.uint32()), len(table))
+        yield table.append_column("run", runs).select(schema.names).cast(schema).combine_chunks()
+        request["from"] = table["event"][-1].as_py() + 1
 
 
 class RunFiles:
@@ -132,16 +150,6 @@ def read_events(folder: Folder, pieces: Iterable[Json]) -> Iterator[pa.Table]:
     return workers.read_ahead(folder.read_table(piece) for piece in pieces)
 
 
-def with_records(folder: Folder, pieces: list[Json], times: range) -> Iterator[pa.RecordBatch]:
-    """The events of those times in order, with `raw` in place of `address`."""
-    records = _Records(folder)
-    for piece, table in zip(pieces, read_events(folder, pieces), strict=True):
-        first, end = np.searchsorted(table["time"].to_numpy(), [times.start, times.stop]).tolist()
-        for events in _cut(table[first:end], _BATCH_BYTES):
-            raw = records.of(events, piece)
-            yield from events.drop_columns("address").append_column("raw", raw).combine_chunks().to_batches()
-
-
 class _Events:
     def __init__(self, table: pa.Table) -> None:
         self._table, numbers = table, table["event"].to_numpy()
@@ -159,7 +167,7 @@ class _Events:
         return here[same], there[same]
 
 
-class _Records:
+class Records:
     """Keeps the last files that it read, since records lie nearly in the order of their events."""
 
     _KEPT = 3
@@ -168,7 +176,13 @@ class _Records:
         self._folder = folder
         self._open: dict[str, tuple[_Events, pa.Array]] = {}
 
-    def of(self, events: pa.Table, piece: Json) -> pa.Array:
+    def added_to(self, table: pa.Table, piece: Json) -> Iterator[pa.RecordBatch]:
+        """Some of the piece's events in order, with `raw` in place of `address`."""
+        for events in _cut(table, _BATCH_BYTES):
+            raw = self._of(events, piece)
+            yield from events.drop_columns("address").append_column("raw", raw).combine_chunks().to_batches()
+
+    def _of(self, events: pa.Table, piece: Json) -> pa.Array:
         lacking = events["address"].is_valid().to_numpy()
         places, found, count = np.zeros(len(events), np.int64), [pa.nulls(1, pa.binary())], 1
         numbers = _range_of(events)
