@@ -78,6 +78,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 
 - [live-time](decisions/live-time.md): what live time is, and probes.
 - [live-time-by-declaration](decisions/live-time-by-declaration.md): only declarations change a number.
+- [live-time-checked-by-pairs](decisions/live-time-checked-by-pairs.md): a sample of the pairs checks the volume and gives the error; the mean over `dt`.
 - [quality-key](decisions/quality-key.md): the key `quality`.
 - [live-time-by-value](decisions/live-time-by-value.md): tables' values decide what is dead; what events can't show.
 - [many-shifts](decisions/many-shifts.md): live time for 10,000 shifts.

@@ -44,6 +44,9 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Live time: volumes, gaps and errors
 
+- [Probes filled a volume that the pairs did not](b26-volume-not-filled.md)
+- [Live time was that of one `dt`](b28-live-time-of-one-dt.md)
+- [In a burst, a rate's `error` was a sixth of its spread](b29-error-in-a-burst.md)
 - [The advised `longest_gap` hid a busy part's trips](b27-one-gap-limit.md)
 - [An `off` entry that could never hold took nothing out](b30-entry-matches-nothing.md)
 - [A reprocessing could reach beyond the recorded time](b31-events-beyond-recorded-time.md)

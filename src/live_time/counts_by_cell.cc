@@ -21,7 +21,25 @@ constexpr int64_t kValueLimit = int64_t{1} << 36;
 // Without `by` the keys stay short, so that they fit a slot of a sweep.
 constexpr uint64_t kSquares = uint64_t{1} << 62, kShortSquares = kFirstOutputKey;
 
+struct CountingSink : Sink {
+  void add(const Tuples& pairs, Page& page) override { count(pairs, page); }
+  void add_sets(const Tuples& pairs, const RowSets& sets, size_t variants, Page& page) override {
+    for (size_t variant = 0; variant < variants; ++variant) {
+      Page own;
+      add(pairs.take(sets.rows(variant)), own);
+      for (const auto& [key, number] : own.tally) page.count(key_for(variant, key), number);
+    }
+  }
+  std::function<void(const Tuples&, Page&)> count;
+};
+
 }  // namespace
+
+std::unique_ptr<Sink> counting_sink(std::function<void(const Tuples&, Page&)> count) {
+  auto sink = std::make_unique<CountingSink>();
+  sink->count = std::move(count);
+  return sink;
+}
 
 // Where the windows of m shifts overlap, a pair counts m times and adds m^2
 // to the variance. Accidental pairs lie evenly, so it is the integral of m^2 over that of m.
@@ -60,7 +78,9 @@ class CountsByCell : public Output {
            cells_.rows();
   }
 
-  std::unique_ptr<Sink> sink() const override { return std::make_unique<Counter>(*this); }
+  std::unique_ptr<Sink> sink() const override {
+    return counting_sink(std::bind_front(&CountsByCell::count, this));
+  }
 
   void count(const Tuples& pairs, Page& page) const {
     const std::span<const Nanos> times = pairs[expr::Subject::kPrompt].times();
@@ -109,19 +129,6 @@ class CountsByCell : public Output {
   }
 
  private:
-  struct Counter : Sink {
-    explicit Counter(const CountsByCell& counts) : counts(counts) {}
-    void add(const Tuples& pairs, Page& page) override { counts.count(pairs, page); }
-    void add_sets(const Tuples& pairs, const RowSets& sets, size_t variants, Page& page) override {
-      for (size_t variant = 0; variant < variants; ++variant) {
-        Page own;
-        add(pairs.take(sets.rows(variant)), own);
-        for (const auto& [key, count] : own.tally) page.count(key_for(variant, key), count);
-      }
-    }
-    const CountsByCell& counts;
-  };
-
   std::vector<int64_t> by_row(const Tally& total, int64_t value, uint64_t first_key) const {
     std::vector<int64_t> before{0};
     for (const LiveCells::Cell& cell : cells_.all())

@@ -31,39 +31,6 @@ double live_of(const PartFigures& part) {
 
 bool is_live(const PartFigures& part) { return live_of(part) > 0; }
 
-// The count goes with the product of the members' numbers, so their relative variances add. Shifts that reach
-// beyond the row draw on more delayed events, and on others than its prompts.
-void add_shared_events(PartFigures& part, const std::array<double, 3>& members,
-                       std::span<const int64_t> shifts) {
-  const auto [prompts, delayed, both] = members;
-  if (!is_live(part) || prompts == 0) return;
-  const double recorded = (*part.live_time)["recorded"],
-               length = recorded / static_cast<double>(shifts.size());
-  const double least = static_cast<double>(shifts.front()) / length,
-               spread = static_cast<double>(shifts.back()) / length - least;
-  const double same_delayed = spread < 1 ? 1 - spread / 3 : (1 - 1 / (3 * spread)) / spread;
-  const double same_row = std::max(0.0, 1 - least - spread / 2);
-  const double relative =
-      1 / prompts + (same_delayed + 2 * same_row * both / prompts) / std::max(delayed, 1.0);
-  const double twosomes = std::max(0.0, std::pow(static_cast<double>(part.count), 2) - part.variance);
-  // Vetoes take their share in each of the two places.
-  part.variance += twosomes * relative * std::sqrt(recorded / live_of(part));
-}
-
-// Of two pairs that share an event one is accidental, and the members' numbers say how many of the pairs can
-// be such.
-void add_shared_events(PartFigures& part, const std::array<double, 3>& members, int64_t window,
-                       double shifted) {
-  const auto [prompts, delayed, both] = members;
-  if (!is_live(part) || prompts == 0 || delayed == 0) return;
-  const double recorded = (*part.live_time)["recorded"], share = static_cast<double>(window) / recorded;
-  const auto count = static_cast<double>(part.count);
-  // Under a shift, vetoes take their share a second time.
-  const double accidentals = std::min({count, prompts * delayed * share, shifted * recorded / live_of(part)});
-  part.variance += accidentals * (2 * count - accidentals) *
-                   (1 / prompts + (1 + 2 * both / prompts) / delayed / std::max(share, 1.0));
-}
-
 void add_live_time(Json& row, std::span<const PartFigures> parts) {
   Json recorded = 0, longest = 0;
   double count = 0, rate = 0, lives = 0, alive = 0, error = 0, errors = 0;

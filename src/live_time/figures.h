@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <span>
 
 #include "base/json.h"
@@ -17,16 +16,6 @@ struct PartFigures {
 
 double live_of(const PartFigures& part);
 bool is_live(const PartFigures& part);
-
-// Adds to its variance what comes of one event being in the pairs of many `shifts`. `members` are the row's
-// events that could be a prompt, a delayed one, and both.
-void add_shared_events(PartFigures& part, const std::array<double, 3>& members,
-                       std::span<const int64_t> shifts);
-
-// The same without shifts, for a `window` so long that it may hold several events. At most `shifted` pairs
-// would be found under one shift.
-void add_shared_events(PartFigures& part, const std::array<double, 3>& members, int64_t window,
-                       double shifted);
 
 // Gives `row` its `recorded`, `live` and `error`. For several parts, `live` is the time by which their count
 // gives the sum of their rates.

@@ -186,8 +186,7 @@ TimeSet probe_times(const Plan& plan, Subject place, Offsets dt, const Fixed& fi
 }
 
 TimeSet gated_times(const Plan& plan, const Fixed& fixed) {
-  const Nanos least = plan.request.probes.dt.low;
-  return probe_times(plan, Subject::kPrompt, {least, least}, fixed);
+  return probe_times(plan, Subject::kPrompt, reversed(plan.request.probes.dt), fixed);
 }
 
 TimeSet prompts_for(TimeSet times, Offsets dt) {

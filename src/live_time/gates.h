@@ -37,7 +37,7 @@ TimeSet times_open(const Plan& plan, const expr::Expression& cut, const TimeSet&
 // `delayed` is tested in the delayed event's place, and all other cuts in the prompt's. `fixed` is of the
 // probe. Throws kInput for a gate that marks out no stretches of time.
 TimeSet probe_times(const Plan& plan, expr::Subject place, Offsets dt, const Fixed& fixed = {});
-// Those in the prompt's place, for the `dt` whose live time is the answer.
+// Those in the prompt's place, for any of the probes' `dt`.
 TimeSet gated_times(const Plan& plan, const Fixed& fixed = {});
 
 }  // namespace corrow

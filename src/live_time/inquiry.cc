@@ -13,9 +13,9 @@
 #include "live_time/probe_volume.h"
 #include "live_time/questions.h"
 #include "live_time/recorded_check.h"
+#include "search/spec/friends.h"
 #include "search/spec/implied_vetoes.h"
 #include "search/spec/names.h"
-#include "search/spec/probe_dt.h"
 #include "search/spec/scope.h"
 #include "search/spec/shifts.h"
 #include "search/sweep/families.h"
@@ -48,7 +48,7 @@ void refuse_former_options(const SpecEntry& options) {
 
 void require_known_names(const Plan& plan, const SpecEntry& search) {
   if (plan.search().efficiency.empty() || plan.timeline->segments.empty()) return;
-  std::set<std::string> known{"r", "rho", "dt", "distance", "prompt", "delayed"};
+  std::set<std::string> known{"r", "rho", "dt", "distance", "prompt", "delayed", kEvenVolume};
   for (const Timeline::Run& run : plan.timeline->runs)
     if (run.like_before == 0) known.insert_range(*run.schema | std::views::transform(&Field::name));
   for (const char* sort : {"define", "tables", "classes", "near"})
@@ -82,30 +82,18 @@ std::vector<Json> rows_of(Plan& plan, bool with_recorded) {
   SearchSpec search = plan.search();
   search.quality.reset();
   const PromptScope scope = std::exchange(plan.scope, prompt_scope(search, *plan.timeline));
-  const LiveCells cells(plan, with_recorded
-                                  ? probe_times(plan, Subject::kPrompt, reversed(plan.request.probes.dt))
-                                  : TimeSet{kAllTime});
+  const LiveCells cells(plan, with_recorded ? gated_times(plan) : TimeSet{kAllTime});
   std::vector<Json> rows;
   if (with_recorded) {
-    const TimeSet gated = gated_times(plan);
     std::vector<LiveCells::Figures> figures;
     for (const LiveCells::Cell& cell : cells.all())
-      figures.push_back({expr::Wide{total_time(common_times(cell.times, gated))} *
-                         (search.shifts ? std::ssize(search.shifts->all()) : 1)});
+      figures.push_back({expr::Wide{cell.total} * (search.shifts ? std::ssize(search.shifts->all()) : 1)});
     rows = cells.report(figures).get<std::vector<Json>>();
   } else {
     for (size_t row = 0; row < cells.rows(); ++row) rows.push_back(cells.keys_of(row));
   }
   plan.scope = scope;
   return rows;
-}
-
-// Whether the window lasts for over a mean gap between the events of some run in scope.
-bool holds_several(Nanos window, const Timeline& timeline, const LiveCells& cells) {
-  return std::ranges::any_of(cells.all(), [&](const LiveCells::Cell& cell) {
-    const Timeline::Run& run = timeline.runs[cell.run_index];
-    return expr::Wide{window} * run.rows > total_time(run.recorded);
-  });
 }
 
 // The search for its prompts alone, without all that is about a pair.
@@ -122,21 +110,15 @@ Json of_prompts(const SpecEntry& search) {
   return singles;
 }
 
-// As a sweep would give them.
-Json changes_between(const Json& search, Json other) {
-  for (const auto& [key, value] : search.items())
-    if (other.emplace(key, nullptr).first.value() == value) other.erase(key);
-  return other;
-}
-
 // The pairs of one value of `by`, in one part or in all.
 struct Share {
   Question* live_time = nullptr;
-  Question* counts = nullptr;  // Null if no count is needed.
-  std::string part;            // Such as "module 2".
-  std::vector<Question*>
-      members;  // If pairs share events: they count the prompts, the delayed events, and both.
-  Question* accidentals = nullptr;  // And then under a `where`, the pairs of the next window.
+  Question* counts = nullptr;   // Null if no count is needed.
+  std::string part;             // Such as "module 2".
+  Question* members = nullptr;  // A sample of its pairs' events, if two pairs could share one.
+  // If vetoes go by position: the pairs without those vetoes, a sample of their places, and the live time
+  // there.
+  Question *unvetoed = nullptr, *places = nullptr, *at_places = nullptr;
 };
 
 // One search of the request.
@@ -145,8 +127,10 @@ struct Asked {
   std::map<int64_t, std::vector<Share>> shares;  // By the value of `by`, or 0.
   Json clauses;
   double variance_per_count = 1;
-  std::shared_ptr<const Shifts> shifts;
-  Nanos window = 0;  // Its length.
+  bool has_pairs = false;
+  uint64_t events = 0;              // No more can be members.
+  std::optional<Subject> place_of;  // The member whose places must fill the volume.
+  std::vector<std::string> efficiency;
 };
 
 Json empty_report(const Timeline& timeline) {
@@ -194,9 +178,8 @@ class Inquiry {
       if (base_[key].is_null()) base_[key] = Json::object();
     by_ = base_["options"].value("by", Json());
     base_["output"] = "live_time";
-    singles_ = base_;
-    singles_.update({{"output", "rates"}, {"search", nullptr}});
-    for (const char* key : {"dt", "by"}) singles_["options"].erase(key);
+    without_by_ = base_;
+    without_by_["options"].erase("by");
   }
 
   Json answer(const std::function<void(size_t)>& make_room) && {
@@ -218,9 +201,7 @@ class Inquiry {
     }
     counts_.ask_all(by_.is_null() ? kMostSweptSearches : 1, whole_);
     live_times_.ask_all(kMostSweptSearches, whole_);
-    Json unused = whole_;
-    members_.ask_all(kMostSweptSearches, unused);
-    accidentals_.ask_all(by_.is_null() ? kMostSweptSearches : 1, unused);
+    take_samples(searches);
     if (sweep_.is_null())
       whole_.update(report_of(searches[0]));
     else
@@ -279,33 +260,18 @@ class Inquiry {
     Asked asked{.rows = rows_of(plan, !gives_rates_),
                 .clauses = sorted.report,
                 .variance_per_count = variance_per_count(plan.search()),
-                .shifts = plan.search().shifts};
+                .has_pairs = plan.search().window.has_value(),
+                .efficiency = plan.search().efficiency};
+    for (const uint32_t run : runs_with(*timeline_, gaps_.value().times()))
+      asked.events += timeline_->runs[run].rows;
+    if (needs_volume(plan.search()) && !std::ranges::contains(asked.efficiency, kEvenVolume))
+      asked.place_of = asked.has_pairs && !vetoes_read_place_of(plan.search(), Subject::kPrompt)
+                           ? Subject::kDelayed
+                           : Subject::kPrompt;
 
     const bool sums_parts =
         pairs.lie_in_one() && !pairs.is_by_part() &&
         (sorted.gates_by_part || !detector.off.own.empty() || vetoes_read(plan, request, detector));
-    if (plan.search().window) {
-      const auto [low, high] = possible_dt(plan.search());
-      asked.window = high - low;
-    }
-    const bool shares_events =
-        gives_rates_ && (asked.shifts || holds_several(asked.window, *timeline_, cells));
-    Json to_singles;
-    if (shares_events) {
-      Json singles = of_prompts(search);
-      if (singles_["search"].is_null()) singles_["search"] = singles;
-      to_singles = changes_between(singles_["search"], std::move(singles));
-    }
-    auto ask_for_error = [&](Share& share, std::span<const std::string> cuts, bool is_shared) {
-      if (!shares_events) return;
-      share.members = members_of(search, to_singles, cuts, is_shared);
-      if (asked.shifts || !expr::can_fail(plan.search().where)) return;
-      Json shifted = share.counts->changes;
-      shifted["shifts"] = Json::array({asked.window + 1});
-      if (!plan.search().scope_of) shifted["scope_of"] = "prompt";
-      share.accidentals = &accidentals_.add({{"output", "rates"}}, shifted, "");
-      share.accidentals->may_fail = true;
-    };
     for (const int64_t value : values) {
       Expression also;
       std::vector<std::string> cuts;
@@ -318,7 +284,6 @@ class Inquiry {
       auto add_share = [&](std::optional<size_t> part, bool is_summed) {
         shares.push_back(share_of(search, changes, label, cuts, is_summed, pairs.needed(part)));
         if (is_summed) shares.back().part = detector.text_of(detector.labels[part.value()]);
-        ask_for_error(shares.back(), cuts, part && pairs.lie_in_one());
       };
       if (!sums_parts) {
         add_share(pairs.is_by_part() ? detector.quality->part_with({&value, 1}) : std::nullopt, false);
@@ -408,21 +373,46 @@ class Inquiry {
     return share;
   }
 
-  // The last of `cuts` holds for the delayed event too, if it `is_shared`.
-  std::vector<Question*> members_of(const SpecEntry& search, Json changes, std::span<const std::string> cuts,
-                                    bool is_shared) {
-    // The two may exclude each other, which a plain `and` would refuse as a slip.
-    auto both = [](const std::string& one, const std::string& other) {
-      return std::format("{} and not not ({})", one, other);
+  // A count says how thinly to sample, and a sample of places where to probe. So they are asked for in turn.
+  void take_samples(std::span<Asked> searches) {
+    auto for_each_share = [&](auto step) {
+      for (Asked& asked : searches)
+        for (auto& [value, shares] : asked.shares)
+          for (Share& share : shares) step(asked, value, share);
+      Json unused = whole_;
+      samples_.ask_all(kMostSweptSearches, unused);
     };
-    const std::string prompt = joined(search["prompt"], cuts),
-                      delayed = both(joined(search["delayed"], {}), is_shared ? cuts.back() : "true");
-    std::vector<Question*> members;
-    for (const std::string& cut : {prompt, delayed, both(prompt, delayed)}) {
-      changes["prompt"] = cut;
-      members.push_back(&members_.add(Json::object(), changes, "for the error: "));
-    }
-    return members;
+    auto ask = [&](const Share& share, Json keys, const Json& others = {{"output", "rates"}}) {
+      keys.update(others);
+      return &samples_.add(keys, share.live_time->changes, share.live_time->label);
+    };
+    auto pairs_of = [](const Json* counts) {
+      return counts ? std::ranges::fold_left((*counts)["counts"].get<std::vector<uint64_t>>(), uint64_t{0},
+                                             std::plus())
+                    : 0;
+    };
+    const Json without = Json::array({kLooksByPosition});
+    for_each_share([&](const Asked& asked, int64_t value, Share& share) {
+      if (const uint64_t pairs = pairs_of(counts_of(share.counts, value));
+          gives_rates_ && asked.has_pairs && pairs > 1)
+        share.members = ask(share, {{kSampleKey, member_sample(std::min(2 * pairs, asked.events))}});
+      if (asked.place_of) share.unvetoed = ask(share, {{kWithoutKey, without}});
+    });
+    for_each_share([&](const Asked& asked, int64_t, Share& share) {
+      if (const uint64_t pairs = pairs_of(counts_of(share.unvetoed, 0)); pairs > 0)
+        share.places =
+            ask(share, {{kWithoutKey, without},
+                        {kSampleKey, member_sample(std::min(pairs, asked.events), asked.place_of)}});
+    });
+    for_each_share([&](const Asked&, int64_t, Share& share) {
+      if (share.places && !share.places->report["places"].empty())
+        share.at_places = ask(share, {{kPlacesKey, share.places->report["places"]}}, share.live_time->keys);
+    });
+    for_each_share([](const Asked& asked, int64_t, const Share& share) {
+      if (share.at_places)
+        require_pairs_fill_volume(share.live_time->report, share.at_places->report,
+                                  share.places->report["places"], share.live_time->label, asked.efficiency);
+    });
   }
 
   // Those that the prompt's cut leaves open, whether or not they are in a pair.
@@ -460,22 +450,12 @@ class Inquiry {
       for (size_t index = 0; const Json& row : share.counts->report["rows"]) {
         PartFigures& own = figures[key_of(row)];
         own.count = (*counts)["counts"][index];
-        own.variance = squares[index++].get<double>() * asked.variance_per_count;
-      }
-    }
-    if (!share.members.empty()) {
-      const Json* accidentals = counts_of(share.accidentals, value);
-      for (const auto& [index, row] :
-           std::views::enumerate(share.members[0]->report["rows"].get_ref<const Json::array_t&>())) {
-        std::array<double, 3> members{};
-        for (auto [count, question] : std::views::zip(members, share.members))
-          count = question->report["counts"][0]["counts"][index].get<double>();
-        if (asked.shifts)
-          add_shared_events(figures[key_of(row)], members, asked.shifts->all());
-        else if (!share.accidentals)
-          add_shared_events(figures[key_of(row)], members, asked.window, INFINITY);
-        else if (accidentals)
-          add_shared_events(figures[key_of(row)], members, asked.window, (*accidentals)["counts"][index]);
+        // Pairs that share an event come and go together. A pair that counts several times shares both with
+        // itself.
+        const double alone = squares[index].get<double>() * asked.variance_per_count;
+        const double sharing = share.members ? share.members->report["sharing"][index].get<double>() : 0;
+        own.variance = std::max(alone, 2 * static_cast<double>(own.count) * (1 + sharing) - alone);
+        ++index;
       }
     }
     double count = 1, live = 0;  // One pair more, since none in a short time shows little.
@@ -520,8 +500,8 @@ class Inquiry {
 
   const std::shared_ptr<const Timeline> timeline_;
   const Ask& ask_;
-  Json base_;     // The request for the live time, without its sweep.
-  Json singles_;  // That for the counts of the prompts, of the first search that needs those.
+  Json base_;  // The request for the live time, without its sweep.
+  Json without_by_;
   const bool gives_rates_;
   Json sweep_, by_;
   Json whole_ = empty_report(*timeline_);
@@ -529,8 +509,7 @@ class Inquiry {
   std::optional<Gaps> gaps_;
   std::optional<Alarm> alarm_;
   bool has_own_quality_ = false;
-  Questions counts_{base_, ask_}, live_times_{base_, ask_}, members_{singles_, ask_},
-      accidentals_{base_, ask_};
+  Questions counts_{base_, ask_}, live_times_{base_, ask_}, samples_{without_by_, ask_};
 };
 
 }  // namespace

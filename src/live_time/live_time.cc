@@ -26,7 +26,7 @@ using expr::Subject;
 using expr::Wide;
 using Cell = LiveCells::Cell;
 
-constexpr uint64_t kRowsPerStep = 1 << 19;
+constexpr uint64_t kRowsPerStep = 1 << 19;  // A quarter of it if each of many trials lists its dead time.
 constexpr size_t kProbesAtOnce = 1 << 15;
 
 // What is tallied for each cell.
@@ -38,29 +38,21 @@ struct PlacedLook {
   const VariedLook* varied = nullptr;
 };
 
-// The answer is that of the least `dt`. If there are others, further trials bound their live times:
-//
-// - kMost has only what shuts a probe out at every `dt`, and kLeast all that does at any.
-// - A veto around the delayed event that is briefer than the range would so be stretched far beyond its cost.
-//   kLeast leaves it out, and kBrief has those alone. At worst they overlap nothing else that is dead.
-// - If all vetoes go by the delayed event alone, they are not stretched either.
-//
-// What is not stretched slides, and so moves at most the range's length across each edge of the prompts'
-// time.
-enum Aim : uint8_t { kAnswer, kMost, kLeast, kBrief };
-
+// The live time at one `dt`. The answer is the mean of the first trials, and the others serve its error.
 struct Trial {
-  Aim aim;
-  Offsets dt;             // For its looks: see prompts_for().
+  size_t index;
+  Offsets dt;             // Its two ends are the same.
   TimeSet prompt_times;   // At which a probe passes the gates, and no part that it needs is off.
   TimeSet delayed_times;  // The same in the delayed event's place.
   size_t at_prompt = 0;   // Its questions to the DeadTime, in each place.
   size_t at_delayed = 0;
   std::vector<size_t> needs;  // And one for each look that must see an event.
-  std::vector<PlacedLook> probed;
+  size_t probes_of = 0;       // The trial under whose keys its probes are tallied.
 
+  // Most trials tally no probes, and so need one key for a cell.
   uint64_t key(const Cell& cell, Sum sum) const {
-    return (aim + 1) * kFirstOutputKey + cell.index * kSums + sum;
+    if (sum == kExactlyLive && probes_of != index) return (1 + index) * kFirstOutputKey + cell.index;
+    return (1 + probes_of) * kFirstOutputKey + cell.index * kSums + sum;
   }
 };
 
@@ -98,12 +90,11 @@ class BothPlaces {
 
 class LiveTime : public Output {
  public:
-  LiveTime(const Plan& plan, std::span<const SearchSpec> variants)
+  LiveTime(const Plan& plan, std::span<const SearchSpec> variants, const Json& places)
       : plan_(plan),
         shifts_(plan.search().shifts.get()),
         dt_(plan.request.probes.dt),
-        cells_(plan, probe_times(plan, Subject::kPrompt, reversed(dt_))),
-        gated_(gated_times(plan)),
+        cells_(plan, gated_times(plan)),
         variants_(variants.size()),
         varied_(varied_vetoes(plan, variants)) {
     for (const Cell& cell : cells_.all())
@@ -112,14 +103,16 @@ class LiveTime : public Output {
             Fault::kInput,
             R"(live time: under all shifts, run {} comes to over 292 years. Ask for it in parts, with per = "1 d".)",
             cell.run);
-    plan_trials();
-    refuse_shifts_out_of_scope(plan_, cells_, trials_.front().delayed_times);
     require_probes_suffice(plan);
-    for (Trial& trial : trials_) plan_looks(trial);
-    if (needs_volume(plan.search())) volume_.emplace(volume_of(plan.request));
+    plan_trials();
+    if (needs_volume(plan.search())) volume_.emplace(volume_of(plan.request), places);
   }
 
-  size_t bins() const override { return cells_.all().size() * kSums * trials_.size() + cells_.rows(); }
+  size_t bins() const override {
+    const size_t probed =
+        std::ranges::count_if(trials_, [](const Trial& each) { return each.probes_of == each.index; });
+    return (cells_.all().size() + Tally::kGroupKeys) * (trials_.size() + 2 * probed) + cells_.rows();
+  }
 
   bool has_work(const Plan& plan, const Timeline::Segment& segment) const override {
     const Interval owned = owned_by(segment);
@@ -146,7 +139,8 @@ class LiveTime : public Output {
     Page page;
     Interval owned{.end = first_owned(slice.from.prompt, reader)};
     for (uint64_t row = slice.from.prompt; row < slice.end && !page.resume;) {
-      const RowRange rows{row, std::min(row + kRowsPerStep, slice.end)};
+      const RowRange rows{row,
+                          std::min(row + kRowsPerStep / (needs_events() && mean_of_ > 1 ? 4 : 1), slice.end)};
       row = rows.end;
       owned = {owned.end, first_owned(row, reader)};
       step(rows, owned, reader, page);
@@ -156,12 +150,24 @@ class LiveTime : public Output {
   }
 
   void report(const Tally& total, Json& report) const override {
-    const std::vector<Estimate> answers = estimates(trials_[kAnswer], total);
+    std::vector<std::vector<Estimate>> all;
+    for (const Trial& trial : trials_) all.push_back(estimates(trial, total));
     std::vector<LiveCells::Figures> figures;
-    for (const auto& [cell, answer] : std::views::zip(cells_.all(), answers))
-      figures.push_back({length_of(cell, gated_), answer.live, answer.variance});
-    if (trials_.size() > 1) add_range(figures, total);
+    int64_t tried = 0, vetoed = 0;
+    for (const auto& [index, cell] : std::views::enumerate(cells_.all())) {
+      LiveCells::Figures& own = figures.emplace_back(cell.total * shift_count());
+      for (const auto& trial : all | std::views::take(mean_of_))
+        own.live += trial[index].live, own.variance += trial[index].variance / mean_of_;
+      own.live /= mean_of_;
+      for (const auto& trial : all | std::views::drop(plan_.request.probes.mean_dt ? mean_of_ : 0)) {
+        own.below = std::max(own.below, own.live - trial[index].live);
+        own.above = std::max(own.above, trial[index].live - own.live);
+      }
+      tried += total.at(trials_[0].key(cell, kProbesTried)),
+          vetoed += total.at(trials_[0].key(cell, kProbesVetoed));
+    }
     report["live_time"] = cells_.report(figures);
+    if (volume_) report["probes"] = {{"tried", tried}, {"vetoed", vetoed}};
   }
 
  private:
@@ -179,16 +185,7 @@ class LiveTime : public Output {
 
   bool needs_events() const { return !plan_.vetoes.empty(); }
 
-  bool any_look(const std::function<bool(const Look&)>& test) const {
-    return std::ranges::any_of(plan_.vetoes,
-                               [&](const VetoPlan& veto) { return std::ranges::any_of(veto.looks, test); });
-  }
-
-  bool is_brief(const Look& look) const {
-    return !all_slide_ && look.from.anchor == Subject::kDelayed && look.to.anchor == Subject::kDelayed &&
-           look.to.offset - look.from.offset < dt_.high - dt_.low;
-  }
-
+  // Without a mean `dt`, the pairs may lie anywhere in the window, and with one, they may all lie at that.
   void plan_trials() {
     const SearchSpec& search = plan_.search();
     const auto& [at_prompt, at_delayed] = plan_.request.probes.needed_parts;
@@ -197,69 +194,82 @@ class LiveTime : public Output {
     const TimeSet recorded = recorded_time(*plan_.timeline);
     const TimeSet in_scope = times_without(delayed_scope(plan_.search(), *plan_.timeline), delayed_off);
     unrecorded_ = times_without(in_scope, recorded);
-    all_slide_ =
-        needs_events() && !any_look([](const Look& look) { return follows(look, Subject::kPrompt); });
-    const Offsets least{dt_.low, dt_.low};
-    auto add = [&](Aim aim, Offsets of_gates) {
-      const Offsets dt = all_slide_ ? least : of_gates;
-      trials_.push_back({aim, dt, times_without(probe_times(plan_, Subject::kPrompt, of_gates), prompt_off_),
-                         common_times(prompts_for(common_times(in_scope, recorded), dt),
-                                      probe_times(plan_, Subject::kDelayed, dt))});
+    const std::optional<Nanos> mean = plan_.request.probes.mean_dt;
+    std::vector<Nanos> dts = spread_over(dt_, mean);
+    mean_of_ = dts.size();
+    if (mean_of_ > 1) require_level(plan_.request.level, kLevel9, "live time that is a mean over the window");
+    if (mean_of_ > 1) dts.append_range(mean ? std::vector{*mean} : std::vector{dt_.low, dt_.high});
+    auto delayed_times = [&](Offsets dt) {
+      return common_times(prompts_for(common_times(in_scope, recorded), dt),
+                          probe_times(plan_, Subject::kDelayed, dt));
     };
-    add(kAnswer, least);
-    if (dt_ == least) return;
-    add(kMost, reversed(dt_));
-    add(kLeast, dt_);
-    if (any_look([&](const Look& look) { return is_brief(look); }))
-      trials_.push_back({kBrief, least, trials_[kLeast].prompt_times, {kAllTime}});
+    if (shifts_) refuse_shifts_out_of_scope(plan_, cells_, delayed_times({dt_.low, dt_.low}));
+    const bool gates_move = std::ranges::any_of(
+        plan_.search().pair_cut().inputs(),
+        [](const expr::Input& input) { return input.subject == Subject::kDelayed && is_run_or_time(input); });
+    TimeSet prompt_times;
+    for (const Nanos each : dts) {
+      const Offsets dt{each, each};
+      if (gates_move || trials_.empty())
+        prompt_times = times_without(probe_times(plan_, Subject::kPrompt, dt), prompt_off_);
+      plan_looks(trials_.emplace_back(trials_.size(), dt, prompt_times, delayed_times(dt)));
+    }
   }
 
   void plan_looks(Trial& trial) {
     std::map<Subject, std::vector<const Look*>> exact;  // By place.
+    probed_.clear(), probed_needs_.clear();
     for (const auto& [spec, veto, varied] : std::views::zip(plan_.search().vetoes, plan_.vetoes, varied_)) {
       if (spec.use == LookSpec::Use::kNeed) {
         const std::vector sides(std::from_range,
                                 veto.looks | std::views::transform([](const Look& look) { return &look; }));
-        if (std::ranges::none_of(veto.looks, depends_on_pair)) {
-          if (trial.aim != kBrief) trial.needs.push_back(dead_time_.ask(plan_, sides, reversed(trial.dt)));
-        } else if (trial.aim == kAnswer) {
+        if (std::ranges::none_of(veto.looks, depends_on_pair))
+          trial.needs.push_back(dead_time_.ask(plan_, sides, trial.dt));
+        else
           probed_needs_.push_back(&veto);
-        }
         continue;
       }
       for (size_t side = 0; const Look& look : veto.looks) {
         const VariedLook* own = varied.empty() ? nullptr : &varied[side++];
         check(!own || depends_on_pair(look), "variants differ only in vetoes that are probed");
-        if (trial.aim == (is_brief(look) ? kLeast : kBrief)) continue;
         if (depends_on_pair(look))
-          trial.probed.push_back({&look, veto.place, own});
+          probed_.push_back({&look, veto.place, own});
         else
           exact[veto.place].push_back(&look);
       }
     }
-    std::ranges::stable_partition(trial.probed, std::logical_not(), &PlacedLook::varied);
+    std::ranges::stable_partition(probed_, std::logical_not(), &PlacedLook::varied);
     trial.at_prompt = dead_time_.ask(plan_, exact[Subject::kPrompt], trial.dt);
     trial.at_delayed = dead_time_.ask(plan_, exact[Subject::kDelayed], trial.dt);
+    auto any_probed = [&](auto test) {
+      return std::ranges::any_of(probed_, [&](const PlacedLook& each) { return test(*each.look); });
+    };
+    const bool tries_all = any_probed(reads_delayed_time), moves = tries_all || any_probed(lies_by_delayed);
+    if (tries_all || (moves && trial.index >= mean_of_)) trial.probes_of = trial.index;
+    sharing_ = moves && !tries_all ? mean_of_ : 1;
+  }
+
+  bool has_probes(const Trial& trial) const {
+    return !probed_.empty() && (trial.index < sharing_ || trial.probes_of == trial.index);
   }
 
   // For each cell.
   std::vector<Estimate> estimates(const Trial& trial, const Tally& total) const {
     std::optional<BothPlaces> unvetoed;  // If no node had anything to measure.
     if (!needs_events() || plan_.timeline->segments.empty()) unvetoed.emplace(shifts_, trial.delayed_times);
-    const Trial& probed = is_probed(trial) ? trial : trials_[kAnswer];
     int64_t all_tried = 0, all_vetoed = 0;
     for (const Cell& cell : cells_.all()) {
-      all_tried += total.at(probed.key(cell, kProbesTried));
-      all_vetoed += total.at(probed.key(cell, kProbesVetoed));
+      all_tried += total.at(trial.key(cell, kProbesTried));
+      all_vetoed += total.at(trial.key(cell, kProbesVetoed));
     }
     std::vector<Estimate> all;
     for (const Cell& cell : cells_.all()) {
       Nanos live = unvetoed ? unvetoed->total(common_times(cell.times, trial.prompt_times))
                             : total.at(trial.key(cell, kExactlyLive));
       double error = 0;
-      if (is_probed(trial) || !trial.probed.empty()) {
-        int64_t tried = total.at(probed.key(cell, kProbesTried));
-        int64_t vetoed = total.at(probed.key(cell, kProbesVetoed));
+      if (!probed_.empty()) {
+        int64_t tried = total.at(trial.key(cell, kProbesTried));
+        int64_t vetoed = total.at(trial.key(cell, kProbesVetoed));
         // Laplace's rule, so that the error is not 0 when no probe, or every one, was vetoed.
         double chance = static_cast<double>(vetoed + 1) / static_cast<double>(tried + 2);
         error = static_cast<double>(live) * std::sqrt(chance * (1 - chance) / static_cast<double>(tried + 1));
@@ -270,38 +280,6 @@ class LiveTime : public Output {
       all.push_back({live, static_cast<long double>(error) * error});
     }
     return all;
-  }
-
-  void add_range(std::span<LiveCells::Figures> figures, const Tally& total) const {
-    const std::vector<Estimate> most = estimates(trials_[kMost], total),
-                                least = estimates(trials_[kLeast], total),
-                                brief = trials_.size() > kBrief ? estimates(trials_[kBrief], total)
-                                                                : std::vector<Estimate>();
-    for (const auto& [index, cell] : std::views::enumerate(cells_.all())) {
-      auto slid = [&](Aim aim) {
-        return std::ssize(common_times(cell.times, trials_[aim].prompt_times)) * shift_count() *
-               (dt_.high - dt_.low);
-      };
-      Wide high = most[index].live, low = least[index].live;
-      if (all_slide_) high += slid(kMost), low -= slid(kLeast);
-      if (!brief.empty())
-        low -= slid(kBrief) + length_of(cell, trials_[kBrief].prompt_times) - brief[index].live;
-      LiveCells::Figures& own = figures[index];
-      own.below = std::clamp<Wide>(own.live - low, 0, own.live);
-      own.above = std::clamp<Wide>(high - own.live, 0, cell.total * shift_count() - own.live);
-    }
-  }
-
-  // If not, and it has looks for probes, the share that the answer's probes lose serves for it.
-  bool is_probed(const Trial& trial) const {
-    if (trial.aim == kAnswer || trial.aim == kBrief) return !trial.probed.empty();
-    return !all_slide_ && std::ranges::any_of(trials_[kAnswer].probed, [](const PlacedLook& each) {
-      return follows(*each.look, Subject::kDelayed);
-    });
-  }
-
-  Wide length_of(const Cell& cell, const TimeSet& times) const {
-    return total_time(common_times(cell.times, times)) * shift_count();
   }
 
   Wide shift_count() const { return shifts_ ? std::ssize(shifts_->all()) : 1; }
@@ -361,16 +339,17 @@ class LiveTime : public Output {
     };
     for (const Cell& cell : cells) {
       const TimeSet open = common_times(cell.times, heard);
-      if (!shifts_ && !is_probed(trial)) {
+      if (!shifts_ && !has_probes(trial)) {
         page.count(trial.key(cell, kExactlyLive), places.total_without(open, dead[trial.at_prompt]));
         continue;
       }
       const TimeSet own = live_in(open, dead[trial.at_prompt]);
       page.count(trial.key(cell, kExactlyLive), places.total(own));
-      if (!is_probed(trial)) continue;
+      if (!has_probes(trial)) continue;
       const size_t before = placed.size();
       auto stretch = own.begin();
       for (const Placed& probe : place_probes(cell, owned)) {
+        if (trial.index < sharing_ && seeded_random(~probe.seed, 1) % sharing_ != trial.index) continue;
         while (stretch != own.end() && stretch->end <= probe.time) ++stretch;
         if (stretch != own.end() && probe.time >= stretch->start && places.allow(probe.time, probe.shift))
           placed.push_back(probe);
@@ -426,19 +405,17 @@ class LiveTime : public Output {
     std::vector<uint8_t> vetoed(placed.size());
     RowSets sets(1 + variants_, placed.size());  // Those vetoed for all variants, and the others for each.
     for (const VetoPlan* need : probed_needs_) {
-      if (trial.aim == kBrief) break;
       std::vector<uint8_t> met(placed.size());
       for (const Look& look : need->looks)
-        at_prompt.for_each_match(reader, look, reversed(trial.dt), met,
-                                 [&](const Events&, const Matches& matches) {
-                                   for (const uint32_t probe : matches.anchors) met[probe] = 1;
-                                 });
+        at_prompt.for_each_match(reader, look, trial.dt, met, [&](const Events&, const Matches& matches) {
+          for (const uint32_t probe : matches.anchors) met[probe] = 1;
+        });
       for (const uint32_t probe : indices_where(met.size(), [&](uint32_t each) { return !met[each]; })) {
         vetoed[probe] = 1;
         sets.insert(0, probe);
       }
     }
-    for (const auto& [look, place, varied] : trial.probed) {
+    for (const auto& [look, place, varied] : probed_) {
       Probes& probes = in(place);
       RowSets seen(varied ? varied->ladders.programs().size() : 0, placed.size());
       probes.for_each_match(reader, *look, trial.dt, vetoed,
@@ -471,11 +448,12 @@ class LiveTime : public Output {
   const Shifts* shifts_;
   const Offsets dt_;
   const LiveCells cells_;
-  const TimeSet gated_;
   const size_t variants_;  // That the plan stands for. They differ only in vetoes that are probed.
   const std::vector<std::vector<VariedLook>> varied_;
-  std::vector<Trial> trials_;  // By their aim.
-  bool all_slide_ = false;     // All vetoes go by the delayed event alone.
+  std::vector<Trial> trials_;
+  size_t mean_of_ = 1;  // The answer is the mean of so many trials.
+  size_t sharing_ = 1;  // So many trials share out one set of probes.
+  std::vector<PlacedLook> probed_;
   TimeSet unrecorded_;  // Where no delayed event may lie, of the times that the search would take it from.
   TimeSet prompt_off_;  // When a part is off that a prompt needs.
   DeadTime dead_time_;
@@ -485,8 +463,9 @@ class LiveTime : public Output {
 
 }  // namespace
 
-std::unique_ptr<Output> live_time_output(const Plan& plan, std::span<const SearchSpec> variants) {
-  return std::make_unique<LiveTime>(plan, variants);
+std::unique_ptr<Output> live_time_output(const Plan& plan, std::span<const SearchSpec> variants,
+                                         const Json& places) {
+  return std::make_unique<LiveTime>(plan, variants, places);
 }
 
 }  // namespace corrow

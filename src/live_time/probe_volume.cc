@@ -1,6 +1,7 @@
 #include "live_time/probe_volume.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "search/spec/cut_parts.h"
@@ -25,12 +26,9 @@ constexpr const char* kGiveVolume =
 
 bool is_about_position(const Expression& cut) { return std::ranges::all_of(cut.inputs(), is_position); }
 
-bool vetoes_read_place_of(const SearchSpec& search, expr::Subject member) {
-  return std::ranges::any_of(search.vetoes, [&](const LookSpec& veto) {
-    return std::ranges::any_of(veto.where.inputs(), [&](const Input& input) {
-      return is_position(input) && (input.subject == member || input.subject == expr::Subject::kMember);
-    });
-  });
+ProbeVolume::Point point_of(const Json& place) {
+  auto along = [&](size_t axis) { return std::bit_cast<float>(place[1 + axis].get<uint32_t>()); };
+  return {along(0), along(1), along(2)};
 }
 
 // Vetoes around both members cost such pairs two places, and a probe only one. Shifts part those in time.
@@ -89,6 +87,14 @@ uint64_t seeded_random(uint64_t seed, uint64_t index) {
   return bits ^ (bits >> 31);
 }
 
+bool vetoes_read_place_of(const SearchSpec& search, expr::Subject member) {
+  return std::ranges::any_of(search.vetoes, [&](const LookSpec& veto) {
+    return std::ranges::any_of(veto.where.inputs(), [&](const Input& input) {
+      return is_position(input) && (input.subject == member || input.subject == expr::Subject::kMember);
+    });
+  });
+}
+
 bool needs_volume(const SearchSpec& search) {
   return vetoes_read_place_of(search, expr::Subject::kPrompt) ||
          vetoes_read_place_of(search, expr::Subject::kDelayed);
@@ -117,7 +123,9 @@ Expression volume_of(const SearchRequest& request) {
        at_one_point(Expression::all_of(parts)).with_subject(kPrompt, kEvent).with_subject(kDelayed, kEvent)});
 }
 
-ProbeVolume::ProbeVolume(const Expression& cut) : cut_(cut, expr::Layout::of(kPosition)) {
+ProbeVolume::ProbeVolume(const Expression& cut, const Json& places) : cut_(cut, expr::Layout::of(kPosition)) {
+  for (int64_t pairs = 0; const Json& place : places)
+    places_.push_back(point_of(place)), pairs_up_to_.push_back(pairs += place[0].get<int64_t>());
   const Expression written = as_written(cut);
   for (size_t axis = 0; axis < box_.size(); ++axis)
     box_[axis] = {edge(written, kPosition[axis].name, -1), edge(written, kPosition[axis].name, 1)};
@@ -131,6 +139,13 @@ ProbeVolume::ProbeVolume(const Expression& cut) : cut_(cut, expr::Layout::of(kPo
 
 std::vector<ProbeVolume::Point> ProbeVolume::draw(std::span<const uint64_t> seeds) const {
   std::vector<Point> points(seeds.size());
+  if (!places_.empty()) {
+    for (const auto [point, seed] : std::views::zip(points, seeds))
+      point = places_[std::ranges::upper_bound(
+                          pairs_up_to_, static_cast<int64_t>(seeded_random(seed, 0) % pairs_up_to_.back())) -
+                      pairs_up_to_.begin()];
+    return points;
+  }
   std::vector<uint32_t> missing(seeds.size());
   std::ranges::iota(missing, 0);
   for (uint64_t attempt = 0; !missing.empty(); ++attempt) {
@@ -169,6 +184,37 @@ std::vector<uint8_t> ProbeVolume::inside(std::span<const Point> points) const {
   std::vector<uint8_t> passed(points.size());
   cut_.test(inputs, passed);
   return passed;
+}
+
+// The shares that pass are held to 1% of the live time, or to four times what chance can do with so few pairs
+// and probes. That is at most as if each place passed always or never.
+void require_pairs_fill_volume(const Json& in_volume, const Json& at_places, const Json& places,
+                               const std::string& label, const std::vector<std::string>& efficiency) {
+  double pairs = 0, squares = 0, farthest = 0, lowest = INFINITY, highest = -INFINITY;
+  for (const Json& place : places) {
+    const auto [x, y, z] = point_of(place);
+    pairs += place[0].get<double>(), squares += std::pow(place[0].get<double>(), 2);
+    farthest = std::fmax(farthest, std::hypot(x, y, z)), lowest = std::fmin(lowest, z),
+    highest = std::fmax(highest, z);
+  }
+  double inverse = squares / pairs / pairs, spread = 0;  // The first is that of the sample's size.
+  auto passing = [&](const Json& report) {
+    const double tried = report["probes"]["tried"].get<double>() + 2,
+                 share = 1 - (report["probes"]["vetoed"].get<double>() + 1) / tried;
+    inverse += 1 / tried, spread = std::max(spread, share * (1 - share));
+    return share;
+  };
+  const double even = passing(in_volume), real = passing(at_places);
+  if (std::abs(real - even) <= std::max(0.01 * even, 4 * std::sqrt(spread * inverse))) return;
+  fail(Fault::kInput,
+       "{}live time: the pairs don't fill the probes' volume evenly, or lie outside it. The vetoes by "
+       "position "
+       "leave {:.1f}% of the time there, but {:.1f}% where the pairs lie, at r up to {:.4g} mm and z from "
+       "{:.4g} to "
+       "{:.4g} mm. Say where they lie by the option `volume` (--volume). If parts lie apart or pairs crowd "
+       "somewhere, ask for each part or region by itself, and add the rates. Only if it is the vetoed "
+       "background that is uneven, give {}.",
+       label, 100 * even, 100 * real, farthest, lowest, highest, efficiency_with(efficiency, {kEvenVolume}));
 }
 
 }  // namespace corrow

@@ -12,17 +12,22 @@ uint64_t seeded_random(uint64_t seed, uint64_t index);
 // both members. Throws kInput if it takes that option to tell.
 expr::Expression volume_of(const SearchRequest& request);
 
-// Whether a veto depends on where a pair lies.
+// Whether a veto depends on where that member lies, and on where either does.
+bool vetoes_read_place_of(const SearchSpec& search, expr::Subject member);
 bool needs_volume(const SearchSpec& search);
+
+// By this name `efficiency` says that the pairs fill the volume evenly, whatever their sample shows.
+inline constexpr const char* kEvenVolume = "volume";
 
 class ProbeVolume {
  public:
   using Point = std::array<double, 3>;
 
-  // Throws kInput unless `cut` encloses some space.
-  explicit ProbeVolume(const expr::Expression& cut);
+  // Throws kInput unless `cut` encloses some space. The `places` of a sample's report, if any, stand in for
+  // it.
+  explicit ProbeVolume(const expr::Expression& cut, const Json& places = {});
 
-  // For each seed a point, uniform in the volume, that depends on that seed alone.
+  // For each seed a point, uniform in the volume or one of the places, that depends on that seed alone.
   std::vector<Point> draw(std::span<const uint64_t> seeds) const;
 
  private:
@@ -32,6 +37,13 @@ class ProbeVolume {
 
   expr::Program cut_;
   std::array<expr::Range, 3> box_;
+  std::vector<Point> places_;
+  std::vector<int64_t> pairs_up_to_;  // At each place and those before.
 };
+
+// Throws kInput if the vetoes cost clearly more or less at the pairs' `places` than in the volume. The first
+// two are the reports of live times. `efficiency` is the search's.
+void require_pairs_fill_volume(const Json& in_volume, const Json& at_places, const Json& places,
+                               const std::string& label, const std::vector<std::string>& efficiency);
 
 }  // namespace corrow

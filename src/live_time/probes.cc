@@ -1,6 +1,7 @@
 #include "live_time/probes.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "live_time/run_starts.h"
 #include "search/pipeline/scan.h"
@@ -34,11 +35,42 @@ bool depends_on_pair(const Look& look) {
                              [](const Input& input) { return input.subject != Subject::kEvent; });
 }
 
-bool follows(const Look& look, Subject member) {
-  return look.from.anchor == member || look.to.anchor == member ||
-         std::ranges::any_of(inputs_of(look), [&](const Input& input) {
-           return input.subject == member && is_run_or_time(input);
-         });
+bool lies_by_delayed(const Look& look) {
+  return look.from.anchor == Subject::kDelayed || look.to.anchor == Subject::kDelayed;
+}
+
+bool reads_delayed_time(const Look& look) {
+  return std::ranges::contains(inputs_of(look), Input::column("time", Subject::kDelayed));
+}
+
+// Each lies at a random place in its own quantile, so that no period of a pulser can be in step with them
+// all.
+std::vector<Nanos> spread_over(Offsets window, std::optional<Nanos> mean) {
+  constexpr int kCount = 16;
+  const Nanos length = window.high - window.low;
+  if (length == 0 || (!mean && length < kCount))
+    return {std::from_range, std::views::iota(window.low, window.high + 1)};
+  const bool rises = mean && *mean - window.low > window.high - *mean;
+  const double wanted = mean ? static_cast<double>(rises ? window.high - *mean : *mean - window.low)
+                             : static_cast<double>(length) / 2;
+  std::array<double, kCount> sums{};  // Of their distances from the end at which they are densest.
+  for (double flat = -3.1, steep = 50; steep - flat > 1e-14;) {
+    const double middle = (flat + steep) / 2, slope = std::sinh(middle);
+    double sum = 0;
+    for (const auto [index, so_far] : std::views::enumerate(sums)) {
+      const double quantile =
+          (static_cast<double>(index) + static_cast<double>(seeded_random(0, index)) * 0x1p-64) / kCount;
+      so_far = sum += -std::log1p(quantile * std::expm1(-slope)) / slope * static_cast<double>(length);
+    }
+    (sum > wanted * kCount ? flat : steep) = middle;
+  }
+  std::vector<Nanos> all;
+  for (double before = 0; const double sum : sums) {
+    const Nanos far =
+        std::min<Nanos>(std::llround(std::round(sum) - std::exchange(before, std::round(sum))), length);
+    all.push_back(rises ? window.high - far : window.low + far);
+  }
+  return all;
 }
 
 void require_probes_suffice(const Plan& plan) {

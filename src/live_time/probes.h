@@ -12,8 +12,14 @@ namespace corrow {
 // Whether the look's condition reads anything of the pair. If not, an event vetoes the whole detector.
 bool depends_on_pair(const Look& look);
 
-// Whether its window or its condition goes by that member's time.
-bool follows(const Look& look, expr::Subject member);
+// Whether its window goes by the delayed event's time, and whether its condition does.
+bool lies_by_delayed(const Look& look);
+bool reads_delayed_time(const Look& look);
+
+// Some values of `dt` that stand for pairs which thin out exponentially from one end of the window, as after
+// a capture, and have that `mean`. With the mean in the middle, or none, the pairs lie evenly, as accidentals
+// do.
+std::vector<Nanos> spread_over(Offsets window, std::optional<Nanos> mean);
 
 // Throws kInput if a veto's condition reads something of a pair that a probe doesn't have, such as its
 // energy.

@@ -21,21 +21,21 @@ std::string joined(const SpecEntry& written, std::span<const std::string> more) 
 }
 
 Questions::Question& Questions::add(const Json& keys, const Json& changes, const std::string& label) {
-  const auto [entry, is_new] = all_.try_emplace({keys.dump(), changes.dump()}, changes, label);
+  const auto [entry, is_new] = all_.try_emplace({keys.dump(), changes.dump()}, keys, changes, label);
   if (is_new) by_keys_[entry->first.first].push_back(&entry->second);
   return entry->second;
 }
 
 void Questions::ask_all(size_t most_at_once, Json& whole) {
-  for (const auto& [keys, questions] : by_keys_)
-    for (const auto some : questions | std::views::chunk(most_at_once)) ask(Json::parse(keys), some, whole);
+  for (const auto& [keys, questions] : std::exchange(by_keys_, {}))
+    for (const auto some : questions | std::views::chunk(most_at_once)) ask(some, whole);
 }
 
 // A sweep that is refused is asked for in halves, which ends either in answers or at the search that is to
 // blame.
-void Questions::ask(const Json& keys, std::span<Question* const> some, Json& whole) const {
+void Questions::ask(std::span<Question* const> some, Json& whole) const {
   Json request = request_, report;
-  request.update(keys);
+  request.update(some[0]->keys);
   if (some.size() == 1)
     request["search"].update(some[0]->changes);
   else
@@ -45,11 +45,10 @@ void Questions::ask(const Json& keys, std::span<Question* const> some, Json& who
   } catch (const Error& error) {
     if (error.fault() != Fault::kInput) throw;
     if (some.size() > 1) {
-      ask(keys, some.first(some.size() / 2), whole);
-      return ask(keys, some.subspan(some.size() / 2), whole);
+      ask(some.first(some.size() / 2), whole);
+      return ask(some.subspan(some.size() / 2), whole);
     }
-    if (!some[0]->may_fail) throw Error(Fault::kInput, some[0]->label + error.what());
-    return;
+    throw Error(Fault::kInput, some[0]->label + error.what());
   }
   for (const Json& warning : report["warnings"]) warn(whole, warning);
   whole["entries"] = std::max(whole["entries"], report["entries"]);

@@ -9,23 +9,23 @@ namespace corrow {
 class Questions {
  public:
   struct Question {
+    Json keys;          // They replace the request's.
     Json changes;       // To the search.
     std::string label;  // Goes before its errors.
-    bool may_fail = false;
-    Json report;  // Null if it failed.
+    Json report;
   };
 
   // `request` has the search that each one changes. Keeps references to both.
   Questions(const Json& request, const Ask& ask) : request_(request), ask_(ask) {}
 
-  // `keys` replace the request's. Equal questions are one, which lasts as long as this does.
+  // Equal questions are one, which lasts as long as this does.
   Question& add(const Json& keys, const Json& changes, const std::string& label);
-  // Throws kInput if one is refused that may not fail. Adds to `whole` what the reports say beside their
+  // Asks those that are new. Throws kInput. Adds to `whole` what the reports say beside their
   // figures.
   void ask_all(size_t most_at_once, Json& whole);
 
  private:
-  void ask(const Json& keys, std::span<Question* const> some, Json& whole) const;
+  void ask(std::span<Question* const> some, Json& whole) const;
 
   const Json& request_;
   const Ask& ask_;

@@ -3,23 +3,24 @@
 #include "live_time/census.h"
 #include "live_time/outputs.h"
 #include "search/outputs/why.h"
+#include "search/spec/friends.h"
 
 namespace corrow {
-namespace {
-
-std::unique_ptr<Output> any_output(const Plan& plan, std::span<const SearchSpec> variants) {
-  if (plan.request.output == SearchOutput::kRates) return counts_by_cell_output(plan);
-  if (plan.request.output == SearchOutput::kLiveTime) return live_time_output(plan, variants);
-  return make_output(plan, variants);
-}
-
-}  // namespace
 
 Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
   const std::string output = request.value("output", "");
   if (output == "why") return why_search(request, timeline);
-  return request.contains(kCensusKey) ? census_search(request, timeline)
-                                      : Search(request, timeline, any_output);
+  if (request.contains(kSampleKey) || request.value(kWithoutKey, Json()) == Json::array({kLooksByPosition}))
+    require_level(request.value(kLevelKey, kLevel9), kLevel9,
+                  "a rate of pairs, or live time under a veto by position,");
+  if (request.contains(kCensusKey)) return census_search(request, timeline);
+  return {request, timeline, [&](const Plan& plan, std::span<const SearchSpec> variants) {
+            if (output == "live_time")
+              return live_time_output(plan, variants, request.value(kPlacesKey, Json()));
+            if (output != "rates") return make_output(plan, variants);
+            return request.contains(kSampleKey) ? member_sample_output(plan, request[kSampleKey])
+                                                : counts_by_cell_output(plan);
+          }};
 }
 
 }  // namespace corrow

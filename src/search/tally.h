@@ -19,6 +19,9 @@ class Tally {
 
  public:
   static constexpr size_t kGroupKeys = 128;  // Share one array.
+  // A key with this bit shares none, and takes the memory of kBinsPerSparseKey bins.
+  static constexpr uint64_t kSparse = uint64_t{1} << 63;
+  static constexpr size_t kBinsPerSparseKey = 12;
 
   // Visits the counts that are not 0, in no order.
   class Iterator {
@@ -27,7 +30,7 @@ class Tally {
       settle();
     }
 
-    Increment operator*() const { return {group_->first * kGroupKeys + index_, group_->second[index_]}; }
+    Increment operator*() const { return {group_->first + index_, group_->second[index_]}; }
     Iterator& operator++() {
       ++index_;
       settle();
@@ -38,7 +41,7 @@ class Tally {
    private:
     void settle() {
       for (; group_ != end_; ++group_, index_ = 0)
-        for (; index_ < kGroupKeys; ++index_)
+        for (; index_ < group_->second.size(); ++index_)
           if (group_->second[index_] != 0) return;
     }
 
@@ -56,19 +59,22 @@ class Tally {
 
   // Stays valid while other keys are added.
   int64_t& operator[](uint64_t key) {
-    return groups_.try_emplace(key / kGroupKeys, kGroupKeys).first->second[key % kGroupKeys];
+    const uint64_t first = first_in_group(key);
+    return groups_.try_emplace(first, key & kSparse ? 1 : kGroupKeys).first->second[key - first];
   }
   // 0 for a key that was never counted.
   int64_t at(uint64_t key) const {
-    auto group = groups_.find(key / kGroupKeys);
-    return group == groups_.end() ? 0 : group->second[key % kGroupKeys];
+    auto group = groups_.find(first_in_group(key));
+    return group == groups_.end() ? 0 : group->second[key - group->first];
   }
 
   Iterator begin() const { return {groups_.begin(), groups_.end()}; }
   Iterator end() const { return {groups_.end(), groups_.end()}; }
 
  private:
-  Groups groups_;
+  static uint64_t first_in_group(uint64_t key) { return key & kSparse ? key : key - key % kGroupKeys; }
+
+  Groups groups_;  // By their first keys.
 };
 
 // Finds many counts before it adds to any, so that the processor overlaps their cache misses.

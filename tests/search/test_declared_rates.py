@@ -354,9 +354,10 @@ def test_without_dt_the_error_covers_the_whole_window(db):
     snapshot = load(db, t, 100)
     (row,) = snapshot.live_time(**search, quality=STEADY).to_pylist()
     for dt in 0, 200 * US, MS:
-        (exact,) = snapshot.live_time(**search, dt=dt, quality=STEADY).to_pylist()
-        assert exact["error"] == 0 and abs(exact["live"] - row["live"]) <= row["error"]
-    assert row["error"] == pytest.approx(row["live"] - exact["live"]) and row["error"] > 10 * SECOND
+        (given,) = snapshot.live_time(**search, dt=dt, quality=STEADY).to_pylist()
+        assert given["error"] < (0.1 * SECOND if 0 < dt < MS else 1)
+        assert abs(given["live"] - row["live"]) <= row["error"] + 1
+    assert row["error"] == pytest.approx(row["live"] - given["live"], rel=0.2) and row["error"] > 5 * SECOND
 
 
 def test_shifted_rates_take_no_delayed_event_from_outside_a_good_run_list(db):

@@ -131,7 +131,7 @@ def test_a_veto_by_distance_costs_its_share_of_the_volume(db, where, share):
         pa.table(muons | dict.fromkeys("xyz", [0.0] * 50)), live=[[EPOCH, EPOCH + 100 * SECOND]]
     )
     spec = {"prompt": "r < 2 m", "window": ["0 ns", "1 ms"], "dt": 0, "quality": STEADY}
-    spec["vetoes"] = [{"window": ["prompt - 1 s", "prompt"], "where": where}]
+    spec |= {"vetoes": [{"window": ["prompt - 1 s", "prompt"], "where": where}], "efficiency": ["volume"]}
     (row,) = snapshot.live_time(**spec).to_pylist()
     assert row["recorded"] == 100 * SECOND
     assert 0 < row["error"] < 0.2 * SECOND

@@ -67,8 +67,16 @@ def check(request, rows):
         if len(parts) == 1:
             count, low, high = (row[name] * row["live"] / 1e9 for name in ("rate", "low", "high"))
             assert count == pytest.approx(row["count"]), row
-            assert poisson_up_to(row["count"], high) == pytest.approx(TAIL, abs=0.002), row
             assert (low > 0) == (count > 0), row
+            # A few pairs are accidental, and share their events with true ones.
+            per_count = (row["error"] * row["live"] / 1e9) ** 2 / max(count, 1)
+            if per_count > 1.001:
+                assert per_count < 1.1 + 8 / count, row
+                assert high - low == pytest.approx(2 * math.sqrt(per_count * count) + per_count, rel=0.02), (
+                    row
+                )
+                continue
+            assert poisson_up_to(row["count"], high) == pytest.approx(TAIL, abs=0.002), row
             assert not low or 1 - poisson_up_to(row["count"] - 1, low) == pytest.approx(TAIL, abs=0.002), row
         else:
             assert row["low"] < row["rate"] < row["high"], row

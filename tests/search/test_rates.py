@@ -67,34 +67,25 @@ def variance_per_count(spec):
     return sum(count**2 for count in counts.values()) / counts.total()
 
 
-def shared_variances(table, spec, recorded, intervals, by, values, rows, can_fail):
-    """What accidental pairs add to each row's variance on time. Every drawn window holds many events."""
-    if "window" not in spec or "shifts" in spec:
+def twosomes_in(table, spec, intervals, by, rows):
+    """For each row, the ordered twosomes of pairs that share an event, within a run and between two edges."""
+    if "window" not in spec:
         return [0] * len(rows)
-    scope = {key: spec[key] for key in spec.keys() & {"classes", "define", "tables", "runs", "times"}}
-    cuts = [spec.get(member, "true") for member in ("prompt", "delayed")]
-    members = [
-        expected_rows(table, scope | {"prompt": cut}, recorded, 0, intervals, by, values)
-        for cut in [cuts[0], "({}) and ({})".format(*cuts)]
-    ]
-    any_value = expected_rows(table, scope | {"prompt": cuts[1]}, recorded, 0, intervals, None, [0])
-    window = spec["window"][1] - spec["window"][0]
-    later = {"scope_of": "prompt"} | spec | {"shifts": [window + 1]}
-    shifted = expected_rows(table, later, recorded, 0, intervals, by, values) if can_fail else None
-    variances = []
-    for index, row in enumerate(rows):
-        prompts, both = members[0][index]["count"], members[1][index]["count"]
-        delayed = any_value[index // len(values)]["count"]
-        if not (prompts and delayed and row["live"]):
-            variances.append(0)
-            continue
-        share = window / members[0][index]["live"]
-        accidentals = min(row["count"], prompts * delayed * share)
-        if shifted:
-            accidentals = min(accidentals, shifted[index]["count"] * members[0][index]["live"] / row["live"])
-        twosomes = row["count"] ** 2 - (row["count"] - accidentals) ** 2
-        variances.append(twosomes * (1 / prompts + (1 + 2 * both / prompts) / delayed / max(share, 1)))
-    return variances
+    pairs = reference.search(table, spec).to_pandas()
+    pairs["cell"] = np.searchsorted(np.sort(intervals or [], axis=None), pairs.prompt_time, "right")
+    found = []
+    for row in rows:
+        own = pairs[pairs[f"prompt_{by}"] == row[by]] if by else pairs
+        if intervals:
+            own = own[(row["start"] <= own.prompt_time) & (own.prompt_time < row["end"])]
+        else:
+            own = own[own.prompt_run == row["run"]]
+        members = Counter()
+        for member in "prompt", "delayed":
+            keys = "cell", "prompt_run", f"{member}_run", f"{member}_event"
+            members.update(zip(*(own[key] for key in keys), strict=True))
+        found.append(sum(each * (each - 1) for each in members.values()))
+    return found
 
 
 @pytest.mark.parametrize("segment_rows", [3, 4_194_304])
@@ -123,21 +114,14 @@ def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
                 assert least <= set(values) <= most, json.dumps(spec)
             expected = expected_rows(sample.table, spec, recorded, dt, intervals, by, values)
             assert rows == expected, json.dumps(spec)
-            variances = [
-                shared_variances(sample.table, spec, recorded, intervals, by, values, rows, can_fail)
-                for can_fail in {False, "where" in spec}
-            ]
-            for row, found, *shared in zip(rows, rates, *variances, strict=True):
+            twosomes = twosomes_in(sample.table, spec, intervals, by, rows)
+            for row, found, shared in zip(rows, rates, twosomes, strict=True):
                 per_second = SECOND / row["live"] if row["live"] else math.nan
-                wanted = (
-                    row["count"] * per_second,
-                    (row["count"] * variance_per_count(spec) or 1) ** 0.5 * per_second,
+                alone = row["count"] * variance_per_count(spec)
+                variance = max(alone, 2 * row["count"] + shared - alone) or 1
+                assert found == pytest.approx(
+                    (row["count"] * per_second, variance**0.5 * per_second), nan_ok=True
                 )
-                errors = [math.hypot(wanted[1], each**0.5 * per_second) for each in shared]
-                wanted = wanted[0], errors[np.argmin(np.abs(np.subtract(errors, found[1])))]
-                if "shifts" in spec and found[1] > wanted[1]:  # Pairs share their events: see the next tests.
-                    found, wanted = found[0], wanted[0]
-                assert found == pytest.approx(wanted, nan_ok=True)
                 counted += row["count"] > 0
     assert counted > 50
 

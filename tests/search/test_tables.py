@@ -287,7 +287,7 @@ def test_a_map_narrows_the_volume_of_live_time(db):
     def share(prompt, **options):
         row = (
             Declared(snapshot)
-            .live_time(prompt=prompt, vetoes=vetoes, tables=tables, **options)
+            .live_time(prompt=f"energy < 100 and {prompt}", vetoes=vetoes, tables=tables, **options)
             .to_pylist()[0]
         )
         return row["live"] / row["recorded"]

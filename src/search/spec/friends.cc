@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "expr/suggest.h"
+#include "search/spec/cut_parts.h"
 
 namespace corrow {
 namespace {
@@ -49,18 +50,27 @@ void drop_cuts_on(const SpecEntry& columns, SearchSpec& search) {
     return std::ranges::any_of(
         value.inputs(), [&](const expr::Input& input) { return open.contains({input.source, input.name}); });
   };
-  const auto looks_at_it = [&](const LookSpec& look) { return is_open(look.events) || is_open(look.where); };
+  // `other` is the subject that stands for the events which are looked at.
+  const auto is_open_around = [&](const Expression& value, expr::Subject other = expr::Subject::kEvent) {
+    return is_open(value) || (open.contains({expr::Source::kColumn, kLooksByPosition}) &&
+                              std::ranges::any_of(value.inputs(), [&](const expr::Input& input) {
+                                return is_position(input) && input.subject != other;
+                              }));
+  };
+  const auto looks_at_it = [&](const LookSpec& look) {
+    return is_open(look.events) || is_open_around(look.where);
+  };
   for (const ClassSpec& each : search.classes)
-    if (is_open(each.events) || is_open(each.with) || is_open(each.where))
+    if (is_open(each.events) || is_open(each.with) || is_open_around(each.where, expr::Subject::kOther))
       open.emplace(expr::Source::kClass, each.name);
   for (const auto& [index, near] : std::views::enumerate(search.near)) {
-    const bool finds_others = looks_at_it(near.look) || (near.closeness && is_open(*near.closeness));
+    const bool finds_others = looks_at_it(near.look) || (near.closeness && is_open_around(*near.closeness));
     if (finds_others && search.every_third == static_cast<size_t>(index)) search.every_third.reset();
     for (const std::string& name : near.columns())
       if (finds_others) open.emplace(expr::Source::kNear, name);
     for (const auto* values : {&near.outputs, &near.sums})
       for (const auto& [name, value] : *values)
-        if (is_open(value)) open.emplace(expr::Source::kNear, name);
+        if (is_open_around(value)) open.emplace(expr::Source::kNear, name);
   }
   std::erase_if(search.vetoes, looks_at_it);
   std::erase_if(search.tables, is_open);

@@ -29,6 +29,8 @@ class Position {
 
 // The key by which a request names columns whose cuts are to be left out. The gateway sets it.
 inline constexpr const char* kWithoutKey = "without";
+// Among those names, this leaves out the vetoes, classes and nears that go by the pair's position.
+inline constexpr const char* kLooksByPosition = "#position";
 // Makes the search pass all that it could, whatever those columns held.
 void drop_cuts_on(const SpecEntry& columns, SearchSpec& search);
 

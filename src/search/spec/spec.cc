@@ -76,13 +76,14 @@ void name_steps_apart(SearchSpec& search) {
 Offsets read_probe_dt(const SpecEntry& options, const SearchSpec& search, const SearchRequest& request) {
   const bool follows_cuts = request.output == SearchOutput::kLiveTime;
   const Offsets possible = follows_cuts ? possible_dt(search) : search.window.value_or(Offsets{});
-  if (!options["dt"].given()) return {possible.low, follows_cuts ? possible.high : possible.low};
+  const Offsets all{possible.low, follows_cuts ? possible.high : possible.low};
+  if (!options["dt"].given()) return all;
   const Nanos dt = options["dt"].offset();
   if (dt < possible.low || dt > possible.high)
     options["dt"].refuse(
         std::format("this must lie in the search's window, and pass its cuts: from {} to {} ns.",
                     possible.low, possible.high));
-  return {dt, dt};
+  return dt == possible.low || dt == possible.high ? Offsets{dt, dt} : all;
 }
 
 expr::Expression read_by(const SpecEntry& entry, const SpecEntry& search, const SearchRequest& request,
@@ -233,6 +234,7 @@ class SearchReader {
     if (options["seed"].given()) probes.seed = options["seed"].whole(0, std::numeric_limits<uint64_t>::max());
     probes.scope_time = as_unsigned(options[kScopeTimeKey].json());
     probes.dt = read_probe_dt(options, spec_, request);
+    if (options["dt"].given()) probes.mean_dt = options["dt"].offset();
     return probes;
   }
 

@@ -198,7 +198,8 @@ struct AxisSpec {
 struct ProbeSpec {
   uint64_t count = 100'000;  // Over the whole scope.
   uint64_t seed = 0;
-  Offsets dt;  // What the search allows, or just what was asked for. The answer is that of the least.
+  Offsets dt;                          // What the search allows; or just `mean_dt`, if that is at one end.
+  std::optional<Nanos> mean_dt;        // Of the pairs, if it is given.
   expr::Expression volume;             // Where they may lie, within the cuts on position.
   std::optional<uint64_t> scope_time;  // Recorded in the whole scope, if the request has only a part of that.
   // The parts of `quality` that must be on at the prompt's time, and at the delayed event's, their own too.

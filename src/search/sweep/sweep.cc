@@ -107,8 +107,10 @@ Cursor Sweep::add_page(const Planned& family, const Slice& slice, const PageLimi
 
 void Sweep::report(const Tally& total, Json& report) const {
   std::vector<std::vector<Increment>> slots(searches_ + families_.size());
-  for (const auto& [key, number] : total)
-    slots[key >> kSlotBits].emplace_back(key % (uint64_t{1} << kSlotBits), number);
+  for (const auto& [key, number] : total) {
+    const uint64_t slot = (key & ~Tally::kSparse) >> kSlotBits;
+    slots[slot].emplace_back(key - (slot << kSlotBits), number);
+  }
   Json::array_t answers(searches_);
   for (const Planned& family : families_) {
     for (size_t variant = 0; variant < family.places.size(); ++variant) {

@@ -355,11 +355,11 @@ TEST(LiveTime, WithoutDtTheErrorCoversTheWindow) {
       EXPECT_NEAR(snapshot.search(request).report["live_time"][0]["live"].get<double>(),
                   open["live"].get<double>(), open["error"].get<double>());
     }
-    EXPECT_NEAR(open["error"].get<double>(), 90'000, 400);
+    EXPECT_NEAR(open["error"].get<double>(), 45'000, 20'000);
   }
 }
 
-TEST(LiveTime, TheErrorCoversEveryDtOfDrawnSearches) {
+TEST(LiveTime, IsTheMeanOverEveryDtOfDrawnSearches) {
   TestSnapshot snapshot(runs_of(three_runs()), [] { return 200; });
   std::mt19937 random(5);
   auto pick = [&]<class T>(std::initializer_list<T> all) { return all.begin()[random() % all.size()]; };
@@ -382,18 +382,24 @@ TEST(LiveTime, TheErrorCoversEveryDtOfDrawnSearches) {
              std::format("{} {:+} ns", pick({"prompt", "delayed", "delayed"}), start + pick({1, 8, 35}))}}});
     }
     const Json open = snapshot.search(request).report["live_time"];
+    const bool tries_each = high - low < 16;
+    std::vector<double> means(open.size());
     for (int dt = low; dt <= high; ++dt) {
-      request["options"]["dt"] = dt;
+      search["window"][0] = request["options"]["dt"] = dt;
       const Json exact = snapshot.search(request).report["live_time"];
-      for (const Json& row : open) {
+      for (const auto& [row, mean] : std::views::zip(open.get_ref<const Json::array_t&>(), means)) {
         const char* key = row.contains("run") ? "run" : "start";
         const auto same =
             std::ranges::find_if(exact, [&](const Json& each) { return each[key] == row[key]; });
-        ASSERT_NEAR(same == exact.end() ? 0 : (*same)["live"].get<double>(), row["live"].get<double>(),
-                    row["error"].get<double>())
-            << request << row;
+        const double live = same == exact.end() ? 0 : (*same)["live"].get<double>();
+        mean += live / (high - low + 1);
+        if (!tries_each && dt != low && dt != high) continue;
+        ASSERT_NEAR(live, row["live"].get<double>(), row["error"].get<double>()) << request << row;
       }
     }
+    for (const auto& [row, mean] : std::views::zip(open.get_ref<const Json::array_t&>(), means))
+      ASSERT_NEAR(row["live"].get<double>(), mean, 2 + (tries_each ? 0 : row["error"].get<double>() / 2))
+          << request << row;
   }
 }
 
@@ -417,6 +423,31 @@ TEST(LiveTime, ReadsNoEventWhereFootersShowNoSilence) {
     EXPECT_EQ(snapshot.counters["exact_rows_searched"] + snapshot.counters["skim_rows_searched"] > 0,
               level < kLevel8);
   }
+}
+
+TEST(LiveTime, AMeanOverTheWindowWaitsForTheUpgrade) {
+  const TestSnapshot snapshot(steady_run(), [] { return 1000; });
+  Json request = live_time_request(R"({"window": [0, 10]})");
+  request[kLevelKey] = kLevel8;
+  EXPECT_THROW(plan_search(request, snapshot.timeline()), NeedsUpgrade);
+  request["options"]["dt"] = 0;
+  EXPECT_NO_THROW(plan_search(request, snapshot.timeline()));
+}
+
+TEST(LiveTime, TheErrorOfSharedEventsDoesNotDependOnHowRowsAreSplit) {
+  const Json request =
+      with_quality("rates", R"({"longest_gap": "1 s"})", R"({"window": [0, 60], "shifts": [0, 900]})");
+  TestSnapshot whole(runs_of(three_runs()), [] { return 1000; }),
+      split(runs_of(three_runs()), [] { return 7; });
+  const auto declared = [&](TestSnapshot& snapshot, const Driving& driving) {
+    Json own = request;
+    own["search"].update({{"times", {{100, 3000}}}, {"scope_of", "prompt"}});
+    return inquired(snapshot, own, driving).at("rates");
+  };
+  const Json rates = declared(whole, {});
+  EXPECT_GT(rates[0]["error"].get<double>(),
+            2 * rates[0]["rate"].get<double>() / std::sqrt(rates[0]["count"].get<double>()));
+  EXPECT_EQ(declared(split, {.hurried = true, .slice_rows = 2}), rates);
 }
 
 TEST(LiveTime, RefusesWhatProbesCannotAnswer) {

@@ -1,0 +1,37 @@
+# Live time and errors, checked by the pairs
+
+Three figures of 0.9.0 rested on an assumption that nothing tested: that pairs fill the volume, that one `dt` stands for the window, and that the rate is even within a row. Only the chosen options were built. The others were dropped on paper.
+
+## The volume
+
+| Option | Why not |
+|---|---|
+| A histogram of the pairs against the volume | It refuses unevenness that changes no answer, and a coarse grid misses a cut that is 10% too wide |
+| Put the probes at the pairs, and answer | Events would then change a number. With few pairs it is noisy, and with none there is no answer |
+| Compare with the pairs that pass the vetoes | An empty region looks like one that is always vetoed, which is the case of a module that the muons miss |
+| **Compare with the pairs before the vetoes by position** | Chosen. It tests just what matters, and its power grows with the count as the rate's precision does |
+
+Background that the veto is there to remove can raise this alarm, if it crowds where the muons always pass. `efficiency=["volume"]` settles that.
+
+## `dt`
+
+The exact mean is a cross-correlation only if each veto goes by one member. A veto from prompt to delayed, or a gate on both runs, is not of that form. A `dt` for each probe would make exact live times noisy.
+So there are 16 exact trials. Even steps would be in step with some pulser, so each lies at a random place in its quantile.
+
+A given `dt` can't mean even pairs, or a capture in 30 us within 1 ms would pay for 500 us. The exponential is the law that assumes least beyond its mean. It is even for a mean in the middle, and a single value for one at an end.
+Its slope is fitted so that the 16 have exactly that mean, and a cost that is linear in `dt` comes out as before.
+
+## Pairs that share events
+
+For Poisson events, the variance of a count of pairs is the count plus the sum of d(d - 1), where an event is in d pairs. The hard part is that a delayed event's pairs lie in several slices, and an answer must not depend on how rows are split.
+
+| Option | Why not |
+|---|---|
+| Count within a page | It depends on the split |
+| Search a window's length before each page again | Under shifts, each page of 30 ms would search hours |
+| Count the members around each event, and scale by the share that pairs | Wrong where a burst passes `where` more often than other events, as at one point |
+| A sketch of the second moment, in the first pass | With 64 counters, a third of the variance is noise even where nothing is shared |
+| **A second pass, with a key for each sampled event** | Chosen. It is exact up to 131,072 pairs, and sweeps share it |
+
+A tally gives 128 neighbouring keys one array, which would be a kilobyte for each event. So keys with `Tally::kSparse` stand alone. The same sample carries the places for the volume's check.
+An event's pairs are counted within one run and between two edges of `per`. Beyond 131,072 pairs the sample thins, and with thousands of rows a small burst may then be missed.
