@@ -21,6 +21,9 @@ So there are 16 exact trials. Even steps would be in step with some pulser, so e
 A given `dt` can't mean even pairs, or a capture in 30 us within 1 ms would pay for 500 us. The exponential is the law that assumes least beyond its mean. It is even for a mean in the middle, and a single value for one at an end.
 Its slope is fitted so that the 16 have exactly that mean, and a cost that is linear in `dt` comes out as before.
 
+The first try gave the even mean whenever `dt` was not given. A window of 1 ms then took 0.5 ms from each run's end, and some 30 tests that hold a live time to its round figure failed, as users' checks would.
+So the least `dt` still answers if its total is within 0.1% of the mean's, and `error` covers the difference.
+
 ## Pairs that share events
 
 For Poisson events, the variance of a count of pairs is the count plus the sum of d(d - 1), where an event is in d pairs. The hard part is that a delayed event's pairs lie in several slices, and an answer must not depend on how rows are split.

@@ -152,13 +152,24 @@ class LiveTime : public Output {
   void report(const Tally& total, Json& report) const override {
     std::vector<std::vector<Estimate>> all;
     for (const Trial& trial : trials_) all.push_back(estimates(trial, total));
+    // With no `dt` given, the mean is a guess. Within 0.1% of it, the least `dt` gives a figure that is
+    // exact.
+    std::span answers = std::span(all).first(mean_of_);
+    auto sum_of = [](auto trials) {
+      return std::ranges::fold_left(trials | std::views::join | std::views::transform(&Estimate::live), 0.0L,
+                                    std::plus()) /
+             trials.size();
+    };
+    if (const auto least = std::span(all).last(std::min<size_t>(all.size(), 2)).first(1);
+        !plan_.request.probes.mean_dt && std::abs(sum_of(least) - sum_of(answers)) <= sum_of(answers) / 1000)
+      answers = least;
     std::vector<LiveCells::Figures> figures;
     int64_t tried = 0, vetoed = 0;
     for (const auto& [index, cell] : std::views::enumerate(cells_.all())) {
       LiveCells::Figures& own = figures.emplace_back(cell.total * shift_count());
-      for (const auto& trial : all | std::views::take(mean_of_))
-        own.live += trial[index].live, own.variance += trial[index].variance / mean_of_;
-      own.live /= mean_of_;
+      for (const auto& trial : answers)
+        own.live += trial[index].live, own.variance += trial[index].variance / answers.size();
+      own.live /= std::ssize(answers);
       for (const auto& trial : all | std::views::drop(plan_.request.probes.mean_dt ? mean_of_ : 0)) {
         own.below = std::max(own.below, own.live - trial[index].live);
         own.above = std::max(own.above, trial[index].live - own.live);

@@ -214,9 +214,7 @@ def test_the_outage_of_a_part_that_a_cut_leaves_out_costs_no_time(db):
     events, search = crates_and_slots_of_pairs()
     snapshot = load(db, events)
     for clause in ("crate == 0", "not (crate == 1 and slot == 1)"):
-        live = snapshot.live_time(**search | cut(clause), dt=0, quality=scanned(snapshot, snapshot.quality))[
-            "live"
-        ]
+        live = snapshot.live_time(**search | cut(clause), quality=scanned(snapshot, snapshot.quality))["live"]
         assert live == snapshot.live_time(quality=STEADY)["live"]
 
 

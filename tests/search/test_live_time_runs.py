@@ -140,8 +140,7 @@ def test_a_cut_on_the_delayed_events_run_makes_it_depend_on_dt(snapshot, search,
     assert_error_covers(snapshot, search | {"window": ["0 s", "7 s"]}, "7 s")
     assert live_seconds(snapshot, **search, window=["0 s", "7 s"], dt="4 s") == seconds
     assert (
-        live_seconds(snapshot, **search | {"where": "prompt.run == delayed.run"}, window=[0, "1 ms"], dt=0)
-        >= 200
+        live_seconds(snapshot, **search | {"where": "prompt.run == delayed.run"}, window=[0, "1 ms"]) >= 200
     )
 
 

@@ -397,8 +397,10 @@ TEST(LiveTime, IsTheMeanOverEveryDtOfDrawnSearches) {
         ASSERT_NEAR(live, row["live"].get<double>(), row["error"].get<double>()) << request << row;
       }
     }
+    const double slack = std::ranges::fold_left(means, 0.0, std::plus()) / 1000;
     for (const auto& [row, mean] : std::views::zip(open.get_ref<const Json::array_t&>(), means))
-      ASSERT_NEAR(row["live"].get<double>(), mean, 2 + (tries_each ? 0 : row["error"].get<double>() / 2))
+      ASSERT_NEAR(row["live"].get<double>(), mean,
+                  2 + slack + (tries_each ? 0 : row["error"].get<double>() / 2))
           << request << row;
   }
 }
