@@ -11,7 +11,8 @@ Three figures of 0.9.0 rested on an assumption that nothing tested: that pairs f
 | Compare with the pairs that pass the vetoes | An empty region looks like one that is always vetoed, which is the case of a module that the muons miss |
 | **Compare with the pairs before the vetoes by position** | Chosen. It tests just what matters, and its power grows with the count as the rate's precision does |
 
-Background that the veto is there to remove can raise this alarm, if it crowds where the muons always pass. `efficiency=["volume"]` settles that.
+The first try refused two of the examples on a minute of simulated data, at 86.4% for 89.0%: each muon's products lie in that muon's own veto. So the longest veto's share of the scope is allowed for.
+Background that the veto is there to remove can still raise this alarm, if it crowds where the muons always pass. `efficiency=["volume"]` settles that.
 
 ## `dt`
 

@@ -130,6 +130,7 @@ struct Asked {
   bool has_pairs = false;
   uint64_t events = 0;              // No more can be members.
   std::optional<Subject> place_of;  // The member whose places must fill the volume.
+  double own_veto = 0;              // The longest veto, as a share of the time in scope.
   std::vector<std::string> efficiency;
 };
 
@@ -264,6 +265,10 @@ class Inquiry {
                 .efficiency = plan.search().efficiency};
     for (const uint32_t run : runs_with(*timeline_, gaps_.value().times()))
       asked.events += timeline_->runs[run].rows;
+    for (const LookSpec& veto : plan.search().vetoes)
+      if (std::ranges::any_of(veto.where.inputs(), is_position))
+        asked.own_veto = std::max(asked.own_veto, static_cast<double>(veto.to.offset - veto.from.offset) /
+                                                      std::max<double>(cells.scope_time(), 1));
     if (needs_volume(plan.search()) && !std::ranges::contains(asked.efficiency, kEvenVolume))
       asked.place_of = asked.has_pairs && !vetoes_read_place_of(plan.search(), Subject::kPrompt)
                            ? Subject::kDelayed
@@ -411,7 +416,8 @@ class Inquiry {
     for_each_share([](const Asked& asked, int64_t, const Share& share) {
       if (share.at_places)
         require_pairs_fill_volume(share.live_time->report, share.at_places->report,
-                                  share.places->report["places"], share.live_time->label, asked.efficiency);
+                                  share.places->report["places"], asked.own_veto, share.live_time->label,
+                                  asked.efficiency);
     });
   }
 

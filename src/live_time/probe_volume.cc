@@ -189,7 +189,8 @@ std::vector<uint8_t> ProbeVolume::inside(std::span<const Point> points) const {
 // The shares that pass are held to 1% of the live time, or to four times what chance can do with so few pairs
 // and probes. That is at most as if each place passed always or never.
 void require_pairs_fill_volume(const Json& in_volume, const Json& at_places, const Json& places,
-                               const std::string& label, const std::vector<std::string>& efficiency) {
+                               double own_veto, const std::string& label,
+                               const std::vector<std::string>& efficiency) {
   double pairs = 0, squares = 0, farthest = 0, lowest = INFINITY, highest = -INFINITY;
   for (const Json& place : places) {
     const auto [x, y, z] = point_of(place);
@@ -205,7 +206,8 @@ void require_pairs_fill_volume(const Json& in_volume, const Json& at_places, con
     return share;
   };
   const double even = passing(in_volume), real = passing(at_places);
-  if (std::abs(real - even) <= std::max(0.01 * even, 4 * std::sqrt(spread * inverse))) return;
+  if (std::max(real - even, even - real - own_veto) <= std::max(0.01 * even, 4 * std::sqrt(spread * inverse)))
+    return;
   fail(Fault::kInput,
        "{}live time: the pairs don't fill the probes' volume evenly, or lie outside it. The vetoes by "
        "position "

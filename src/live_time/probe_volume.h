@@ -42,8 +42,10 @@ class ProbeVolume {
 };
 
 // Throws kInput if the vetoes cost clearly more or less at the pairs' `places` than in the volume. The first
-// two are the reports of live times. `efficiency` is the search's.
+// two are the reports of live times. A pair that a muon made lies in that muon's veto, for up to the share
+// `own_veto` of the time.
 void require_pairs_fill_volume(const Json& in_volume, const Json& at_places, const Json& places,
-                               const std::string& label, const std::vector<std::string>& efficiency);
+                               double own_veto, const std::string& label,
+                               const std::vector<std::string>& efficiency);
 
 }  // namespace corrow

@@ -15,7 +15,11 @@ from .test_upgrade import NEW, restart
 from .transitions import PATIENCE
 
 pytestmark = pytest.mark.timeout(900, func_only=True)  # The build has no limit.
-SEARCH = {"prompt": "kind == 1", "vetoes": [{"events": "kind == 3", "window": ["-0.1 s", 0]}], "per": WHOLE}
+SEARCH = {
+    "prompt": "kind == 1",
+    "vetoes": [{"events": "kind == 3", "window": ["prompt - 0.1 s", "prompt"]}],
+    "per": WHOLE,
+}
 
 
 def upgrade(machines, numbers):

@@ -8,7 +8,7 @@ from tests.declarations import STEADY, Declared, efficiency_in
 
 from .random_events import EPOCH, MS, SECOND
 
-NEAR = {"events": "muon", "window": ["-1 s", "0 s"], "where": "distance(prompt) < 3 m"}
+NEAR = {"events": "muon", "window": ["prompt - 1 s", "prompt"], "where": "distance(prompt) < 3 m"}
 AS_NEAR = {"near": {"mu": NEAR}, "where": "mu_count == 0"}
 AFTER = {"with": "muon", "window": ["-1 s", "0 s"], "where": "distance < 3 m"}
 SECONDS = 200
