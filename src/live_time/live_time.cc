@@ -155,14 +155,15 @@ class LiveTime : public Output {
     // With no `dt` given, the mean is a guess. Within 0.1% of it, the least `dt` gives a figure that is
     // exact.
     std::span answers = std::span(all).first(mean_of_);
-    auto sum_of = [](auto trials) {
-      return std::ranges::fold_left(trials | std::views::join | std::views::transform(&Estimate::live), 0.0L,
-                                    std::plus()) /
-             trials.size();
-    };
-    if (const auto least = std::span(all).last(std::min<size_t>(all.size(), 2)).first(1);
-        !plan_.request.probes.mean_dt && std::abs(sum_of(least) - sum_of(answers)) <= sum_of(answers) / 1000)
-      answers = least;
+    if (mean_of_ > 1 && !plan_.request.probes.mean_dt) {
+      Wide whole = 0, apart = 0;
+      for (const auto& [index, least] : std::views::enumerate(all[mean_of_])) {
+        Wide sum = 0;
+        for (const auto& trial : answers) sum += trial[index].live;
+        whole += sum, apart += std::max(sum - least.live * mean_of_, least.live * mean_of_ - sum);
+      }
+      if (apart <= whole / 1000) answers = std::span(all).subspan(mean_of_, 1);
+    }
     std::vector<LiveCells::Figures> figures;
     int64_t tried = 0, vetoed = 0;
     for (const auto& [index, cell] : std::views::enumerate(cells_.all())) {

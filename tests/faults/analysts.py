@@ -133,7 +133,7 @@ def columns(rng, spec):
 
 
 def live_time(snapshot, spec, skims):
-    """A short run may have no event of a veto. That is rightly refused, with skims as without."""
+    """A veto may have no event, or the pairs not fill the volume. Both are refused, with skims as without."""
     options = {"skims": skims, "probes": 2000, "volume": "r < 17 m", "scope_of": "prompt", "quality": STEADY}
     options["dt"], named = spec.get("window", [0])[0], []
     while True:
@@ -141,7 +141,8 @@ def live_time(snapshot, spec, skims):
             return [*snapshot.live_time(**spec, **options, efficiency=named).to_pylist(), {"named": named}]
         except corrow.InputError as error:
             new = [name for name in efficiency_in(error) or () if name not in named]
-            if "has no event" not in str(error) or not new or not all(n.endswith(".events") for n in new):
+            lacks_events = "has no event" in str(error) and all(n.endswith(".events") for n in new)
+            if not new or not (lacks_events or new == ["volume"]):
                 raise
             named += new
 

@@ -1,4 +1,4 @@
-"""Pairs may be uneven in place, in `dt` and in time. A rate and its error are right, or the cure makes them so."""
+"""Pairs may be uneven in place, in `dt` and in time. A rate and its error are right, or can be cured."""
 
 import numpy as np
 import pytest
@@ -21,7 +21,7 @@ def load(db, time, **columns):
 
 @pytest.fixture(scope="module")
 def ball(cluster):
-    """Events fill a radius of 5 m, and module 1 is its upper half. Muons and their products keep to 2 m up."""
+    """Events fill a radius of 5 m, and module 1 is its upper half. Muons and their products lie 2 m up."""
     rng, size = np.random.default_rng(1), 60_000
     way = rng.normal(size=(3, size))
     place = way * 5000 * rng.random(size) ** (1 / 3) / np.linalg.norm(way, axis=0)
