@@ -1,13 +1,15 @@
 """Either release's gateway gives the right rate or refuses, whichever nodes hold the segments."""
 
 import shutil
+from contextlib import ExitStack
 
 import corrow
 import numpy as np
 import pytest
 
 from tests.search import drawn_detectors
-from tests.search.drawn_detectors import PAIRS, WHOLE
+from tests.search.drawn_detectors import PAIRS, RUN, WHOLE, rows
+from tests.search.random_events import EPOCH
 
 from . import previous_release
 from .machines import faulty_cluster
@@ -35,22 +37,43 @@ def rate_of(snapshot, **search):
 
 def test_rates_are_right_or_refused_at_each_stage_of_an_upgrade(tmp_path):
     old_program = previous_release.server(previous_release.checkout())
-    steady = drawn_detectors.draw(np.random.default_rng(0), "module", 0)
+    steady, tripped = (
+        drawn_detectors.draw(np.random.default_rng(0), "module", outages) for outages in (0, 1)
+    )
     truth = pytest.approx(PAIRS * sum(steady.sizes.values()), rel=0.02)
-    singles = SEARCH | {"quality": {"longest_gap": "2 s", "parts": {"module": list(steady.sizes)}}}
-    pairs = singles | {"delayed": "kind == 2", "window": [0, "20 us"]}
+    quality = {"longest_gap": "2 s", "parts": {"module": list(steady.sizes)}}
     with (
         faulty_cluster(tmp_path / "cluster", 5, program=old_program, segment_rows=10_000) as machines,
-        machines.cluster.connect("steady", timeout=PATIENCE) as db,
+        ExitStack() as connections,
     ):
+        db, paused, with_outage = (
+            connections.enter_context(machines.cluster.connect(name, timeout=PATIENCE))
+            for name in ("steady", "paused", "tripped")
+        )
+        upgrade(machines, (0, 1))
         db.load(steady.events)
-        upgrade(machines, range(3))  # So that they have all copies of some segments.
-        old, new = db.through(4), db.through(0)
-        assert rate_of(old.snapshot(), **singles) == rate_of(new.snapshot(), **singles) == truth
-        assert rate_of(old.snapshot(), **pairs) == truth
-        with pytest.raises(corrow.ConflictError, match=f"corrow finalise {NEW}"):
-            new.snapshot().rates(**pairs)
+        paused.load(rows(steady.events, abs(steady.events["time"] - EPOCH - RUN // 2) > RUN // 10))
+        with_outage.load(tripped.events)
 
-        upgrade(machines, (3, 4))
+        def check(gateway):
+            assert rate_of(db.through(gateway).snapshot(), **SEARCH, quality=quality) == truth
+            for silent in paused, with_outage:
+                with pytest.raises(corrow.InputError, match="has no event for"):
+                    silent.through(gateway).snapshot().rates(**SEARCH, quality=quality)
+
+        check(0)
+        check(4)
+        new = db.through(0)
+        calibrated = SEARCH | {"prompt": "kind * gain == 1", "quality": quality}
+        calibrated["tables"] = {"gain": {"by": "run", "values": dict.fromkeys(new.snapshot().runs, 1.0)}}
+        pairs = SEARCH | {"delayed": "kind == 2", "window": [0, "20 us"], "quality": quality}
+        assert rate_of(db.through(4).snapshot(), **pairs) == truth
+        for search in calibrated, pairs:
+            with pytest.raises(corrow.ConflictError, match=f"corrow finalise {NEW}"):
+                new.snapshot().rates(**search)
+
+        upgrade(machines, (2, 3, 4))
         new.action("finalise", release=NEW)
+        check(4)
+        assert rate_of(new.snapshot(), **calibrated) == truth
         assert rate_of(new.snapshot(), **pairs) == truth
