@@ -66,6 +66,8 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 - [A resumed search reported too few entries](b41-resumed-entries.md)
 - [`!` negated all that followed](negation-takes-too-much.md)
 - [A range in a list, and a mask beside a bool, were taken](range-and-bool-slips.md)
+- [A sweep of rates counted pairs outside the recorded time](sweep-counts-unrecorded-time.md)
+- [A sweep over a veto's window understated the error](sweep-understates-error.md)
 - [`why` refused arithmetic on a near's columns](b48-why-with-sums.md)
 - [A run without members needed their columns](b49-columns-outside-scopes.md)
 

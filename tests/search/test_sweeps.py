@@ -259,3 +259,29 @@ def test_the_search_that_lacks_a_key_is_named_though_it_shares_its_work(hundred)
     assert hundred.sweep(windows[:3], **search) == [50, 100, 150]
     with pytest.raises(InputError, match=r"^sweep\[3\]: tables.k: there is no value for event 53"):
         hundred.sweep(windows, **search)
+
+
+@pytest.mark.parametrize("member", ["prompt", "delayed"])
+def test_any_search_with_members_outside_the_recorded_time_is_refused(db, member):
+    event = np.arange(4000)
+    is_recorded = (event < 1000) | (event >= 3000)
+    events = {"run": [1] * 4000, "event": event, "time": EPOCH + event * MS, "energy": 2.0 + 6 * is_recorded}
+    snapshot = db.load(events, live=[[EPOCH, EPOCH + 1000 * MS], [EPOCH + 3000 * MS, EPOCH + 4000 * MS]])
+    strict = {"prompt": "energy > 5", "delayed": "energy > 5", "window": [0, 2 * MS]}
+    strict |= {"quality": {"longest_gap": "1 s"}}
+    assert len(snapshot.sweep([{}, {member: "energy > 4"}], "rates", **strict)) == 2
+    with pytest.raises(InputError, match=r"sweep\[1\].*outside the run's recorded time"):
+        snapshot.sweep([{}, {member: "energy > 1"}], "rates", **strict)
+
+
+@pytest.mark.parametrize("around", ["both", "either", "delayed"])
+def test_errors_under_vetoes_that_are_as_brief_as_the_window(db, around):
+    rng, event = np.random.default_rng(0), np.arange(5000)
+    events = {"run": [1] * 5000, "event": event, "time": EPOCH + np.sort(rng.integers(0, 5000 * MS, 5000))}
+    events |= {"muon": rng.random(5000) < 0.1} | {axis: rng.uniform(-2000, 2000, 5000) for axis in "xyz"}
+    snapshot = db.load(events)
+    search = {"prompt": "r < 2 m and not muon", "delayed": "r < 2 m and not muon", "window": [0, 5 * MS]}
+    search |= {"quality": {"longest_gap": "1 s"}, "probes": 5000}
+    veto = {"events": "muon", "around": around, "where": "distance(member) < 3 m"}
+    searches = [search | {"vetoes": [veto | {"window": [-back * MS, 0]}]} for back in (3, 10)]
+    assert snapshot.sweep(searches, "rates") == [snapshot.rates(**each) for each in searches]

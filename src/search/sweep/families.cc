@@ -51,9 +51,14 @@ void widen(Family& family) {
     hull.vetoes[veto] = widest(looks, classes);
     hull.sure_vetoes.push_back(narrowest(looks, classes));
   }
-  if (request.output == SearchOutput::kLiveTime) return;
-  for (auto cut : {&SearchSpec::prompt, &SearchSpec::delayed, &SearchSpec::where})
+  auto loosen = [&](expr::Expression SearchSpec::* cut) {
     hull.*cut = loosest(std::vector(std::from_range, variants | std::views::transform(cut)), classes);
+  };
+  // A live time needs these two, to refuse any variant's member that lies outside the recorded time.
+  loosen(&SearchSpec::prompt);
+  loosen(&SearchSpec::delayed);
+  if (request.output == SearchOutput::kLiveTime) return;
+  loosen(&SearchSpec::where);
   for (const SearchSpec& variant : variants)
     if (hull.window)
       hull.window = {std::min(hull.window->low, variant.window->low),
