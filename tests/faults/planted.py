@@ -135,7 +135,7 @@ BUGS = {
     ),
     "saves_batches_out_of_turn": Bug(
         "src/live/appends.cc",
-        "batch.after && wait_for_predecessor(batch, ahead ? &*ahead : nullptr);",
+        "batch.after && wait_for_predecessor(call, ahead ? &*ahead : nullptr);",
         "false;",
         EXACT,
         ["pause"],
