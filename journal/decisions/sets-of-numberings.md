@@ -32,6 +32,8 @@ With `raw_crc32` given, the load reads only if the column shows itself blind: it
 
 - **A key from the rows' order, if every other column is fitted anew.** Let two tied events have the energies 1 and 2, and then 1.9 and 1.1. A swap with a small correction and a large correction without one are the same upload onto the same stored rows.
   If a column keeps its values, the swap shows, and is refused. Demanding that all of the column's changes be trades let one corrected value hide it. Refusing any trade would refuse each new fit of a flag, where a quarter of the changes are trades by chance. So it is most of them. A key with fractions counts no rows, and is not tested.
+  That refused a recalibration beside a rank such as `is_seed`, which changes only by trades. Letting any kept column outweigh a trade would bring back the place in a trigger. So only floating-point columns do, and only against integers.
+  A swap therefore passes if it shows in integers alone, and a floating-point column follows the rows, as the time since the previous row does. A rank beside a position is the same upload.
 - **A wrong `trust_numbers` or `vouch --since`.** On a periodic clock, a slip by one event and a correction by one period are the same upload too. These two words are the cure for every refusal that the rows can't settle, so they can't themselves be refused by the rows.
   They now reach no further than they say: not to dropped numbers, nor to earlier versions. A wrong trust never gives a friend's value, since it starts a new numbering.
 - **Another event under the same number, time and key, without records.** Nothing that is stored differs but measured values.

@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from corrow.errors import InputError
@@ -117,7 +118,11 @@ def _times(table: pa.Table, name: str) -> pa.Array | pa.ChunkedArray:
         return pa.nulls(len(table), pa.int64())
     column = table[name]
     if pa.types.is_timestamp(column.type):
-        return column.cast(pa.timestamp("ns", column.type.tz)).cast(pa.int64())
+        ticks, tick = (
+            column.cast(pa.int64()),
+            int(np.timedelta64(1, column.type.unit) / np.timedelta64(1, "ns")),
+        )
+        return pc.multiply(pc.if_else(pc.less(pc.abs(ticks), 2**63 // tick - 1), ticks, None), tick)
     if pa.types.is_integer(column.type):
         return column.cast(pa.int64(), safe=False)
     values = column.cast(pa.float64()).to_numpy()

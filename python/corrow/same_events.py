@@ -114,7 +114,8 @@ def require_events_of(db: Connection, snapshot_id: str, is_stated: bool, source:
     else:
         return
     advice = f"If the numbers are those of the latest, give of='{db.dataset}@{snapshot_id}' (--of)"
-    renumbered = _numberings(db, snapshot_id, own_id, runs)["renumbered"] if own_id or not is_stated else []
+    may_differ = own_id or not is_stated or (events is not None and events["time"].null_count < len(events))
+    renumbered = _numberings(db, snapshot_id, own_id, runs)["renumbered"] if may_differ else []
     for run in renumbered:
         if run["differs"]:
             raise InputError(
@@ -128,15 +129,22 @@ def require_events_of(db: Connection, snapshot_id: str, is_stated: bool, source:
             )
     if events is None:
         return
+    doubted = events.filter(_in(events["run"], [run["run"] for run in renumbered]))
     if renumbered and not is_stated:
-        doubted = events.filter(_in(events["run"], [run["run"] for run in renumbered]))
         require_same_events(db, snapshot_id, doubted, source, advice)
+    # A run that has only ever had one numbering needs no times, which may be others' by chance.
+    timed = events if origin and not own_id else doubted
+    if not len(timed := timed.filter(timed["time"].is_valid())):
+        return
     # The table's times may be in any unit, or from before a correction. But they must not be other events'.
-    lookup, timed = Lookup(lambda: db, snapshot_id), events.filter(events["time"].is_valid())
-    left = _without_own_times(timed, lookup.stored(timed)) if len(timed) else timed
+    lookup = Lookup(lambda: db, snapshot_id)
+    left = _without_own_times(timed, lookup.stored(timed))
     if own_id and len(left):
         left = _not_of(db, own_id, left, [run["run"] for run in renumbered])
-    for other in lookup.at(left["time"].to_numpy())[:1].to_pylist() if len(left) else ():
+    starts = [run["start"] for run in db.read("runs", snapshot=snapshot_id)["runs"]] if len(left) else []
+    times = left["time"].to_numpy()
+    times = times[times >= min((start for start in starts if start is not None), default=0)]
+    for other in lookup.at(times)[:1].to_pylist():
         row = left.filter(pc.equal(left["time"], other["time"])).to_pylist()[0]
         raise InputError(
             f"the table's numbers may be those of other events in snapshot {snapshot_id}: its run "

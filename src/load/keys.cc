@@ -42,17 +42,26 @@ std::vector<uint64_t> hashes_of(const Key& key, const Table& table, std::span<co
   return hashes;
 }
 
+bool is_floating(const Column* column) {
+  return column != nullptr &&
+         visit_type(column->field.type, []<class T>(T) { return std::floating_point<T>; });
+}
+
 // The claims and the stored rows of the times that have several numbers between them.
 struct Contest {
   // `all` are in order of time.
   Contest(const Table& its_events, std::span<const Claim> all, const Table& its_stored);
 
   std::optional<Tie> first_tie(const Key& key) const;
-  void count_trades(const std::string& column, Trades& trades) const;
+  void count_trades(std::map<std::string, Trades>& all) const;
 
   struct Group {
     size_t first_claim, claims, first_row, rows;
   };
+  std::optional<size_t> own_row(const Group& group, const Claim& claim) const;
+  std::vector<uint64_t> kept_measurements(const std::map<std::string, Trades>& columns) const;
+  void count_trades(const std::string& column, std::span<const uint64_t> marks, Trades& trades) const;
+
   const Table& events;
   const Table& stored;
   uint64_t at_saved_times = 0;  // Claims, contested or not.
@@ -108,8 +117,47 @@ std::optional<Tie> Contest::first_tie(const Key& key) const {
   return tie;
 }
 
-// A time counts if it has just the values that it had, but for events that it has lost or gained.
-void Contest::count_trades(const std::string& column, Trades& trades) const {
+// The place in `stored_rows` of the claim's own number, if that was saved at the group's time.
+std::optional<size_t> Contest::own_row(const Group& group, const Claim& claim) const {
+  const std::span numbers = numbers_of(stored).subspan(stored_rows[group.first_row], group.rows);
+  const auto found = std::ranges::lower_bound(numbers, numbers_of(events)[claim.row]);
+  if (!claim.is_met || found == numbers.end() || *found != numbers_of(events)[claim.row]) return std::nullopt;
+  return group.first_row + (found - numbers.begin());
+}
+
+// For each of `stored_rows`, a hash of the floating-point columns that all the events of its time have kept.
+std::vector<uint64_t> Contest::kept_measurements(const std::map<std::string, Trades>& columns) const {
+  std::vector<uint64_t> marks(stored_rows.size());
+  for (const std::string& column : columns | std::views::keys) {
+    if (!is_floating(events.find(column)) || !is_floating(stored.find(column))) continue;
+    const std::vector<uint64_t> given = hashes_of(*events.find(column), rows);
+    const std::vector<uint64_t> saved = hashes_of(*stored.find(column), stored_rows);
+    for (const Group& group : groups) {
+      const auto has_changed = [&](size_t at) {
+        const std::optional<size_t> row = own_row(group, claims[at]);
+        return row && given[at] != saved[*row];
+      };
+      if (std::ranges::any_of(std::views::iota(group.first_claim, group.first_claim + group.claims),
+                              has_changed))
+        continue;
+      for (size_t row = group.first_row; row < group.first_row + group.rows; ++row)
+        marks[row] = mix(mix(marks[row]) + saved[row]);
+    }
+  }
+  return marks;
+}
+
+// A rank or a flag changes only by trades, so a kept measurement outweighs integers, but no other
+// measurement.
+void Contest::count_trades(std::map<std::string, Trades>& all) const {
+  const std::vector<uint64_t> marks = kept_measurements(all), none(marks.size());
+  for (auto& [column, trades] : all)
+    count_trades(column, is_floating(events.find(column)) ? none : marks, trades);
+}
+
+// A time counts if it has just the values that it had, but for events that it has lost or gained. An event
+// does not count if its record or its mark tells it from the others of that time.
+void Contest::count_trades(const std::string& column, std::span<const uint64_t> marks, Trades& trades) const {
   if (events.find(column) == nullptr || stored.find(column) == nullptr) return;
   const std::vector<uint64_t> given = hashes_of(*events.find(column), rows);
   const std::vector<uint64_t> saved = hashes_of(*stored.find(column), stored_rows);
@@ -121,19 +169,18 @@ void Contest::count_trades(const std::string& column, Trades& trades) const {
     std::ranges::sort(now);
     std::ranges::sort(before);
     if (!std::ranges::includes(now, before) && !std::ranges::includes(before, now)) continue;
-    const std::span numbers = numbers_of(stored).subspan(stored_rows[group.first_row], group.rows);
+    std::vector its_marks(std::from_range, marks.subspan(group.first_row, group.rows));
+    std::ranges::sort(its_marks);
     std::vector records(std::from_range, std::span(prints).subspan(group.first_row, group.rows));
     std::ranges::sort(records);
     for (size_t at = group.first_claim; at < group.first_claim + group.claims; ++at) {
       const Claim& own = claims[at];
-      const uint64_t number = numbers_of(events)[own.row];
-      const size_t place = std::ranges::lower_bound(numbers, number) - numbers.begin();
-      if (!own.is_met || place == numbers.size() || numbers[place] != number ||
-          given[at] == saved[group.first_row + place])
-        continue;
+      const std::optional<size_t> row = own_row(group, own);
+      if (!row || given[at] == saved[*row]) continue;
+      if (group.rows > 1 && std::ranges::equal_range(its_marks, marks[*row]).size() == 1) continue;
       if (own.record == Claim::Record::kAsSaved && std::ranges::equal_range(records, own.print).size() == 1)
         continue;
-      if (trades.events++ == 0) trades.first = {.event = number, .time = own.time};
+      if (trades.events++ == 0) trades.first = {.event = numbers_of(events)[own.row], .time = own.time};
     }
   }
 }
@@ -207,7 +254,7 @@ void find_rivals(ObjectReader& reader, std::span<const SegmentInfo> version, con
                               [](const Claim& own) { return own.record != Claim::Record::kSaysNothing; }))
         contest.prints = saved_prints(reader, addresses_in(stored, contest.stored_rows), step);
       rivals.first = contest.first_tie(key);
-      for (auto& [column, trades] : rivals.trades) contest.count_trades(column, trades);
+      contest.count_trades(rivals.trades);
     }
   }
 }

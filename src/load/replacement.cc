@@ -64,7 +64,8 @@ std::string explain(const std::string& column, const Trades& trades) {
   return std::format(
       "events of one time have traded their values of '{0}', as event {1} at {2} has, and kept their key. "
       "A key that was made from the rows' order does that. If '{0}' is the detector's, name it in the "
-      "'key' (--key). If it only follows the rows, leave it out",
+      "'key' (--key). If it only follows the rows or ranks the events, reprocess once without it "
+      "(--drop-columns), and then with it",
       column, trades.first.event, trades.first.time);
 }
 

@@ -106,6 +106,36 @@ def test_a_column_that_is_fitted_anew_says_nothing_of_the_key(db):
     assert not changes["renumbered"]
 
 
+def ranked(gain, **more):
+    energy = np.array([1.0, 1.01, 3, 2]) * [gain, 1, gain, 1]
+    return tied([1, 2, 1, 2], energy=energy, is_seed=energy == energy.reshape(2, 2).max(1).repeat(2), **more)
+
+
+@pytest.mark.parametrize("key", ["module", "event"])
+def test_a_rank_may_change_among_events_that_keep_a_measurement(db, mine, key):
+    x = [0.0, 500, 0, 500]
+    friend = mine.add_columns({"run": [1], "event": [1], "psd": [1]}, of=db.load(ranked(1, x=x), key=key))
+    assert db.reprocess(ranked(1.02, x=x)).count(prompt="psd == 1 and module == 2", friends=[friend]) == 1
+
+
+def test_a_rank_that_nothing_outweighs_is_changed_in_two_steps(db, mine):
+    first = db.load(ranked(1, x=[5.0] * 4), key="module")
+    friend, later = (
+        mine.add_columns({"run": [1], "event": [1], "psd": [1]}, of=first),
+        ranked(1.02, x=[5.0] * 4),
+    )
+    with pytest.raises(InputError, match=r"traded their values of 'is_seed'.*once without it"):
+        db.reprocess(later)
+    db.reprocess(later, skip=["is_seed"], drop_columns=["is_seed"])
+    assert db.reprocess(later).count(prompt="psd == 1 and module == 2", friends=[friend]) == 1
+
+
+def test_a_kept_measurement_does_not_outweigh_one_that_is_traded(db):
+    db.load(tied([1, 1], gap=[9.5, 0], energy=[1.5, 2.5]), key="place")
+    with pytest.raises(InputError, match="traded their values of 'energy'"):
+        db.reprocess(tied([1, 1], gap=[9.5, 0], energy=[2.5, 1.5]))
+
+
 @pytest.fixture
 def scores(db, tmp_path):
     """Of the first version. The second has lost its first event, and is numbered afresh."""
@@ -130,6 +160,21 @@ def test_scores_with_the_times_of_other_events_are_refused(db, mine, scores):
     for of in db.dataset, db.snapshot():
         with pytest.raises(InputError, match="other events"):
             mine.add_columns(scores[1].to_pandas(), of=of, skip=["time"])
+
+
+def test_skipped_times_say_nothing_of_a_run_with_one_numbering(db, mine):
+    events = in_order(TIMES)
+    snapshot = db.load(events, set="time = time + 10 ms")
+    table = {name: events[name] for name in ("run", "event", "time")} | {"copy": events["energy"]}
+    assert followed(snapshot, mine.add_columns(table, of=db.dataset, skip=["time"])) == {*TIMES}
+
+
+@pytest.mark.parametrize(
+    "time", [pa.array([123_456]), pa.array([10**11], pa.timestamp("s"))], ids=["ticks", "after 2262"]
+)
+def test_skipped_times_may_be_on_any_scale(db, mine, scores, time):
+    table = pa.table({"run": [1], "event": [4], "time": time, "copy": [50.0]})
+    assert followed(db.snapshot(), mine.add_columns(table, of=db.snapshot(), skip=["time"])) == {50}
 
 
 @pytest.mark.parametrize("steps", [[], ["event = event"]])
