@@ -21,4 +21,6 @@ With 1.3 cores the clients got next to nothing done during the faults, and the t
 | Most slow calls are spared the cap (tried first) | 2 of 4: writes still outlasted the grace of 300 ms | 98 s and more |
 | Times stretched | 12 of 12 seeds | 50 to 84 s |
 
+A second reader accepted that the test was wrong, and asked that a disk's outage be stretched with the timers, or its races would narrow. It now is.
+
 Setting more cores aside in ctest was rejected, since that does not hold on a machine that others use.

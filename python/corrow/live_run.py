@@ -13,6 +13,7 @@ from itertools import count
 from statistics import median
 from typing import Any, Self
 
+import numpy as np
 import pyarrow as pa
 
 from corrow import times, workers
@@ -38,6 +39,19 @@ class _Batch:
     request: Json
     schema: pa.Schema
     pieces: list[pa.RecordBatch]
+
+    @property
+    def first_time(self) -> int | None:
+        """None if it has no events, or only the cluster can work out their times."""
+        if (
+            self.request.get("set")
+            or "time" not in self.schema.names
+            or self.schema.field("time").type != pa.int64()
+        ):
+            return None
+        return min(
+            (int(np.min(piece["time"].drop_null(), initial=2**63 - 1)) for piece in self.pieces), default=None
+        )
 
 
 @dataclass(frozen=True)
@@ -83,7 +97,8 @@ class LiveRun:
         self._in_flight: deque[_InFlight] = deque()  # The oldest first.
         self._failure: BaseException | None = None  # The first, of a submitted batch.
         self._failed_until: float = math.inf  # The end of the earliest that failed.
-        self._dropped_ends: list[int] = []  # Of each `append` that has failed since a batch was last saved.
+        # The first time, if known, and the end of each `append` that has failed and that no batch has passed.
+        self._dropped: list[tuple[int | None, int]] = []
         self._last_until: int | None = None  # Of the batch that was acknowledged last.
         self._last_saved = 0.0  # By time.monotonic.
         self._transfer, self._places = Transfer(_MOST_IN_FLIGHT), count()
@@ -110,7 +125,7 @@ class LiveRun:
         except BaseException:
             if since is not None or (batch.pieces if batch else events is not None):
                 with suppress(InputError):
-                    self._dropped_ends.append(times.instant(until, "until"))
+                    self._dropped.append((batch.first_time if batch else None, times.instant(until, "until")))
             raise
 
     def submit(
@@ -211,9 +226,15 @@ class LiveRun:
 
     def _save(self, batch: _Batch, after: int | None, share: Share, lane: int) -> Snapshot:
         """A batch starts where a failed one ended, unless the cluster finds that it has earlier events."""
-        until = batch.request["until"]
-        ends = [end for end in self._dropped_ends if after is not None and after < end < until]
-        for since in dict.fromkeys([max(ends), min(ends)] if ends and "since" not in batch.request else ()):
+        until, starts = batch.request["until"], set[int]()
+        if self._dropped and after is not None and "since" not in batch.request:
+            first = batch.first_time
+            for its_first, end in self._dropped:
+                if first is not None and its_first is not None and its_first < first and until <= end:
+                    starts.add(first)  # That one's end was wrong.
+                elif end < until and (first is None or end <= first):
+                    starts.add(end)
+        for since in sorted((each for each in starts if each > (after or 0)), reverse=True):
             with suppress(InputError):
                 return self._send(
                     replace(batch, request=batch.request | {"since": since}), after, share, lane
@@ -259,7 +280,10 @@ class LiveRun:
                 raise conflict from None
         until = batch.request["until"]
         with self._lock:
-            self._last_until, self._last_saved, self._dropped_ends = until, time.monotonic(), []
+            self._last_until, self._last_saved = until, time.monotonic()
+            self._dropped = [
+                (first, end) for first, end in self._dropped if end > until and (first or until) >= until
+            ]
             self.watermark = until if self.watermark is None else max(self.watermark, until)
             if share.size < _BYTES_IN_LANE and self._pace.calls_for_a_move(began):
                 gateways.move_on()

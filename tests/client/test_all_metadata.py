@@ -59,6 +59,13 @@ def in_awkwards_parquet(path, *said):
     return path
 
 
+def in_arrow_footer(path, column, key, value):
+    table, path = pa.table(EVENTS), path.with_suffix(".arrow")
+    with pa.ipc.new_file(path, table.schema, metadata={f"{column}_{key}": value}) as file:
+        file.write_table(table)
+    return path
+
+
 def in_series(_, column, key, value):
     series = pd.Series(EVENTS[column])
     series.attrs[key] = value
@@ -76,7 +83,8 @@ def in_group_of_notes(path, column, key, value):
     with h5py.File(path, "w") as file:
         file["events"] = ROWS
         file.create_group("meta").attrs[f"{column}_{key}"] = value
-    return path
+        file["meta/gains"] = np.ones(5)
+    return f"{path}:events"
 
 
 def in_open_group(path, column, key, value):
@@ -138,6 +146,18 @@ def test_astropys_description_gives_each_column_its_unit(tmp_path):
     assert len(read(path, ["energy = energy * 1 keV", "x = x * 1 m"])) == 4
 
 
+def test_a_table_of_units_is_seen(tmp_path):
+    with h5py.File(path := tmp_path / "events.h5", "w") as file:
+        file["events"], file["units"] = ROWS, np.array([("energy", "keV")], [("of", "S9"), ("unit", "S9")])
+    with pytest.raises(corrow.InputError, match="keV"):
+        read(f"{path}:events")
+
+
+def test_the_start_of_a_frames_index_is_no_origin(tmp_path):
+    pd.DataFrame(EVENTS, index=pd.RangeIndex(1700, 1704)).to_parquet(path := tmp_path / "events.parquet")
+    assert len(read(path)) == len(read(path, "time = time * 1 ns")) == 4
+
+
 def test_a_quantity_keeps_its_unit():
     class Quantity(np.ndarray):
         unit = "keV"
@@ -148,12 +168,19 @@ def test_a_quantity_keeps_its_unit():
 
 @pytest.mark.parametrize(
     ("text", "name"),
-    [("time (UTC+8)\n", "time_UTC_8"), ("# time zone: Asia/Shanghai\nt\n", "t"), ("# local time\nt\n", "t")],
+    [
+        ("time (UTC+8)\n", "time_UTC_8"),
+        ("# time zone: Asia/Shanghai\nt\n", "t"),
+        ("# in Asia/Shanghai\nt\n", "t"),
+        ("# local time\nt\n", "t"),
+    ],
 )
 def test_dates_in_a_time_zone_need_its_offset(tmp_path, text, name):
     (path := tmp_path / "events.csv").write_text(f"{text[:-1]},energy\n2026-01-01 08:00:00,1\n")
     with pytest.raises(corrow.InputError, match=f"time = {name} - 8 h"):
         read(path, f"time = {name}")
+    with pytest.raises(corrow.InputError, match="time zone"):
+        read(path, f"time = {name} - 40 ns")
     assert len(read(path, f"time = {name} - 8 h")) == len(read(path, f"time = 0 s + {name}")) == 1
 
 

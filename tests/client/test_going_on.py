@@ -200,3 +200,27 @@ def test_the_time_of_a_failed_append_is_live_only_with_its_events(cluster, db, t
         if outage.failures == moments:
             break
     assert moments > 1 and bool(lost) == (then == "never")
+
+
+@pytest.mark.parametrize(
+    ("failing", "sent", "seconds_live"), [([1, 2, 3], [[3, 4]], 3), ([1, 2], [[1], [3]], 3), ([-1], [[2]], 2)]
+)
+def test_whichever_failed_batches_are_left_out_are_off(db, failing, sent, seconds_live):
+    """The batch -1 is second 1 with an end that is a day ahead."""
+    start, second = 1_700_000_000 * 10**9, 10**9
+
+    def append(seconds, has_energy=True, until=0):
+        numbers = [10 * each + tenth for each in seconds for tenth in range(10)]
+        events = {"event": numbers, "time": [start + number * second // 10 for number in numbers]}
+        events |= {"energy": [1.0] * len(numbers)} if has_energy else {}
+        run.append(events, until or start + (seconds[-1] + 1) * second)
+
+    with db.open_run(1) as run:
+        append([0])
+        for each in failing:
+            with pytest.raises(corrow.InputError):
+                append([abs(each)], False, (start + 86_400 * second) * (each < 0))
+        for seconds in sent:
+            append(seconds)
+    (described,) = db.snapshot().describe_runs()
+    assert sum(end - begin for begin, end in described["recorded"]) == seconds_live * second

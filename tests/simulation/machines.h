@@ -62,6 +62,8 @@ class Machines {
   Kv& catalog() { return store_; }
   HeldCommit& held_commit() { return held_commit_; }
 
+  int stretch() const { return stretch_; }
+
  private:
   void keep_disks(NodeId id, const Life& life);
 

@@ -114,7 +114,10 @@ def _ipc(path: Path, options: ReadOptions) -> Source:
     with pa.OSFile(str(path)) as file:
         is_file = file.read(len(IPC_MAGIC)) == IPC_MAGIC
         file.seek(0)
-        whole = (pa.ipc.open_file if is_file else pa.ipc.open_stream)(file).schema
+        reader = (pa.ipc.open_file if is_file else pa.ipc.open_stream)(file)
+        whole = reader.schema
+        if footer := is_file and reader.metadata:
+            whole = whole.with_metadata(footer | (whole.metadata or {}))
     read = partial(_file_batches if is_file else _stream_batches, path)
     ranges = _range_indexes(whole, cache(lambda: sum(map(len, read()))))
     chosen = options.choose([*whole.names, *ranges])

@@ -36,8 +36,9 @@ Read = Callable[[str], pa.Array]  # Some rows of the column with this name.
 def open_file(path: Path, part: str, options: ReadOptions) -> list[Source]:
     with open_root_group(path) as root:
         contents: Contents = dict([("", root), *_walk(root, "", [])])
-        sources, notes = [], _groups_of_notes(contents)
-        for where in _parts(contents, part):
+        sources, parts = [], _parts(contents, part)
+        notes = _groups_of_notes(contents, parts)
+        for where in parts:
             try:
                 node = _find(root, where)
             except InputError as error:
@@ -53,7 +54,7 @@ def open_file(path: Path, part: str, options: ReadOptions) -> list[Source]:
 def open_node(node: Any, options: ReadOptions) -> Source:
     """A group or a table that h5py has open."""
     root = Node(node.file["/"])
-    notes = _groups_of_notes(dict([("", root), *_walk(root, "", [])]))
+    notes = _groups_of_notes(dict([("", root), *_walk(root, "", [])]), [node.name.strip("/")])
     return _source(lambda: nullcontext(root), root, node.name.strip("/"), options, notes)
 
 
@@ -158,11 +159,18 @@ def _source(
     )
 
 
-def _groups_of_notes(contents: Contents) -> list[str]:
-    """Those that hold no table and no array of numbers, and so may describe any of the file's tables."""
-    arrays = (path for path, node in contents.items() if node and node.rows is not None and not node.is_text)
-    of_data = {group for path in arrays for group in ("", *_above(path))}
-    return [path for path, node in contents.items() if node and node.is_group and path not in of_data]
+def _groups_of_notes(contents: Contents, parts: list[str]) -> list[str]:
+    """All groups but those of other events, which have an array of a name that these parts have."""
+    arrays = [path for path, node in contents.items() if node and node.rows is not None and not node.is_text]
+    chosen = set(parts)
+    names = {path.rpartition("/")[2] for path in arrays if not chosen.isdisjoint(["", *_above(path), path])}
+    of_events = {
+        group for path in arrays if path.rpartition("/")[2] in names for group in ("", *_above(path))
+    }
+    groups = (
+        path for path, node in contents.items() if node and node.is_group and not hdf5_pandas.is_frame(node)
+    )
+    return [path for path in groups if path not in of_events]
 
 
 def _metadata(root: Node, where: str, arrays: list[str], notes: list[str]) -> Metadata:

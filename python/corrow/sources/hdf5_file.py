@@ -85,11 +85,14 @@ class Node:
                 yield name, _as_text(self._node.attrs[name])
 
     def texts_within(self, but_of_length: int | None) -> Iterator[tuple[str, str | bytes]]:
-        """The name and value of each dataset in a group that holds a text, or the lines of one."""
+        """The name and value of each dataset in a group that holds only texts."""
         for name in self.names():
             with suppress(KeyError, RuntimeError):  # A link may lead nowhere.
                 if isinstance(child := self._node[name], h5py.Dataset) and child.shape is not None:
-                    is_text = isinstance(child.id.get_type(), h5t.TypeStringID) and child.size <= _MOST_LINES
+                    kinds = _members(child.id.get_type()).values() or [child.id.get_type()]
+                    is_text = child.size <= _MOST_LINES and all(
+                        isinstance(each, h5t.TypeStringID) for each in kinds
+                    )
                     if is_text and child.shape[:1] != (but_of_length,):
                         yield name, _as_text(child[()])
 

@@ -17,6 +17,7 @@ from corrow.sources.units import KINDS, STANDARD_UNITS, Measure, Stated, measure
 from corrow.times import SECOND
 
 _YEAR = 366 * 86400 * SECOND  # A constant above this is an origin, and no correction.
+_ZONE_STEP = 15 * 60 * SECOND
 _ON_COUNTS = {
     "GPS time since 1980": "gps({})",
     "TAI since 1970, as PTP's is": "tai1970({})",
@@ -241,7 +242,8 @@ def _against_origins(file: _File, files: Sequence[_File]) -> InputError | None:
 def _against_zones(file: _File, _: Sequence[_File]) -> InputError | None:
     """A count has no zone, unless its own heading gives it one."""
     for target in (each for each in ("time", "saved_time") if each in file.values):
-        for use in () if file.values[target].added else file.uses(target):
+        is_named = any(each % _ZONE_STEP == 0 or abs(each) > _YEAR for each in file.values[target].added)
+        for use in () if is_named else file.uses(target):
             stated = file.stated[use.column]
             zone = Remarks(use.column, stated.remark).zone or file.remarks.zone * stated.is_date
             if zone and not use.is_tested and not stated.has_zone:

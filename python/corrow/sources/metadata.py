@@ -25,7 +25,8 @@ _FROM_ASTROPY = re.compile(r"^- \{?name: ([^,\n]+),?\s+unit: ([^,}\n]+)", re.MUL
 _NO_TEXT = re.compile(r"corrow|ARROW:schema|ARROW:extension:name|PARQUET:.*|_PL_.*")
 # Libraries list the columns there, in JSON, with whatever the user has said of each.
 _SCHEMAS = re.compile(r"pandas|ARROW:.*|ak:.*|org\.apache\..*")
-_OF_A_SCHEMA = re.compile(r"(?i)(.*_)?(name|type|timezone|index_columns)")
+_OF_A_SCHEMA = re.compile(r"(?i)name|field_name|(.*_)?type")
+_OF_THE_USER = re.compile(r"attributes|metadata|(.*_)?parameters")
 
 
 class Metadata:
@@ -75,9 +76,14 @@ class Metadata:
         if has_names and isinstance(name := schema.get("name"), str):
             column = f"{column}_{name}" if column else name
         for key, value in schema.items():
-            if has_names and isinstance(value, dict | list) and not _UNIT.fullmatch(key):
-                self._add_schema(value, column, has_names=key != "attributes")
-            elif not (has_names and _OF_A_SCHEMA.fullmatch(key)):
+            is_nested = isinstance(value, dict | list)
+            if key == "index_columns" or (key == "timezone" and column):  # The column's type has it too.
+                continue
+            if has_names and not is_nested and _OF_A_SCHEMA.fullmatch(key):
+                continue
+            if has_names and is_nested and not _UNIT.fullmatch(key):
+                self._add_schema(value, column, has_names=not _OF_THE_USER.fullmatch(key))
+            else:
                 self.add(key, value, column)
 
 

@@ -30,7 +30,10 @@ _SINCE = re.compile(
 )
 _ZONE = re.compile(
     r"(?i:\b(?:UTC|GMT) ?[-+] ?0?[1-9]|local[ _]?time|time[ _]?zone\W+(?!\W|UTC|GMT|Z\b|None|Etc/UTC|00|$))"
-    r"|(?<![A-Za-z])(?:CES?T|[ECMP][SD]T|[JKIB]ST|MSK)(?![A-Za-z])"
+    r"|(?<![A-Za-z])(?:[CE]ES?T|[ECMP][SD]T|[JKIB]ST|A[CEW][SD]T|NZ[SD]T|MSK)(?![A-Za-z])"
+    r"|\b(?:Africa|America|Antarctica|Asia|Atlantic|Australia|Europe|Pacific|US)/[A-Z]"
+    r"|(?i:(?:utc|gmt|tz)[ _]?offset\W+0*[1-9])"
+    r"|(?i:(?:beijing|china|japan|moscow|eastern|pacific|standard|daylight|summer) time)"
 )
 
 
