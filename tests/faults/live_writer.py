@@ -22,7 +22,8 @@ def write_live_runs(workload, rng):
                 return
         with workload.record.call("close_run", run=run):
             live.writer.close()
-        workload.whole_runs[run] = (start, live.until, live.count)
+        recorded_from = int(live.batches[0][0]["time"].to_numpy().min())
+        workload.whole_runs[run] = (recorded_from, live.until, live.count)
         start = live.until
 
 

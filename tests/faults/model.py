@@ -12,6 +12,10 @@ class UnknownVersion(Exception):
     pass
 
 
+def identities(events):
+    return pc.binary_join_element_wise(*(events[name].cast(pa.string()) for name in ["event", "time"]), " ")
+
+
 class Model:
     """A run has one writer, whose writes take effect in the order sent."""
 
@@ -24,6 +28,9 @@ class Model:
         self.versions = {}  # By (run, version): the rows, with the digests of their raw records.
         self.swaps = defaultdict(list)  # By run: each write of the whole run, and the version that it made.
         self.contradictions = []  # Acknowledged writes whose snapshot does not hold them.
+        self.record_counts = {  # By the id of a reprocessing: how many events of its run have a record.
+            call["request"]["id"]: call["answer"]["records"] for call in record.answered("count_records")
+        }
 
         self.batches = self._kept_batches(record)
         batches = defaultdict(list)
@@ -65,7 +72,7 @@ class Model:
         else:
             table = record.table(request["table"])
         if "raw" not in table.column_names:
-            table = table.append_column("raw", self._kept_records(run, table["event"]))
+            table = table.append_column("raw", self._kept_records(call, table))
         if snapshot := self.snapshots.get(call.get("answer", {}).get("id")):
             version = snapshot["runs"].get(run)
         else:  # It failed, and may have landed.
@@ -74,15 +81,28 @@ class Model:
             self.contradictions.append(call)
         self.swaps[run].append((call, version))
 
-    def _kept_records(self, run, events):
-        """Each event keeps its record of the current version, or else of the last current one that had it."""
-        order = [*(version for _, version in reversed(self.swaps[run])), 1]
-        old = pa.concat_tables(
-            [self.versions[run, version] for version in order], promote_options="permissive"
-        )
+    def _kept_records(self, call, events):
+        """Each event keeps its number's record in the current version. If that lacks the number, the event
+        has its record of the last current version that had its number at its time.
+
+        Only a workload that may meet nodes of 0.9.0 counts the records. Those nodes ignore the time.
+        """
+        run = call["request"]["run"]
+        order = dict.fromkeys([*(version for _, version in reversed(self.swaps[run])), 1])
+        versions = [self.versions[run, version] for version in order]
+        old = pa.concat_tables(versions, promote_options="permissive")
         if "raw" not in old.column_names:
             return pa.nulls(len(events), pa.string())
-        return old["raw"].take(pc.index_in(events, old["event"]))
+        by_number = old["raw"].take(pc.index_in(events["event"], old["event"]))
+        if self.record_counts.get(call.get("answer", {}).get("id")) == len(by_number.drop_null()):
+            return by_number
+        is_current = pc.is_in(events["event"], versions[0]["event"])
+        back = events.filter(pc.invert(is_current))
+        old = old.filter(pc.is_in(old["event"], back["event"]))
+        by_time = old["raw"].take(pc.index_in(identities(back), identities(old)))
+        return pc.replace_with_mask(
+            by_number.combine_chunks(), pc.invert(is_current).combine_chunks(), by_time.combine_chunks()
+        )
 
     def came_after(self, run, watermark):
         """The live run began after the batch that set the watermark. After a trim it may lie below it."""

@@ -7,21 +7,29 @@ from contextlib import contextmanager
 
 from bench.harness.versions import built_checkout
 
+from . import checker, either_release
+
 NAME, COMMIT = "0.9.0", "823a0d09"
 
-# It works until its input ends, and then checks its record.
+# It works until its input ends.
 WORKLOAD = """
-import pathlib, sys, warnings
+import pathlib, runpy, sys, warnings
 import corrow
 import pandas  # Arrow would import it for the first batch, and that would count as a stall.
-from tests.faults import checker
+from tests.faults.traffic import FIRST_LIVE_RUN
 from tests.faults.workload import Workload
 
 assert corrow.__version__ == sys.argv[1]
 warnings.simplefilter("ignore")
-config, record = map(pathlib.Path, sys.argv[2:])
-Workload(config, record, seed=1, readers=1).run(sys.stdin.read)
-sys.exit("\\n".join(map(str, checker.check(record)[:20])) or None)
+config, record = map(pathlib.Path, sys.argv[3:])
+
+class Mixed(runpy.run_path(sys.argv[2])["CountsKeptRecords"], Workload):
+    def upload(self, db, op, run, table, live=None):
+        # It draws times from before a live run's first event, which later releases take only with `live`.
+        live = [self.whole_runs[run][:2]] if run >= FIRST_LIVE_RUN else live
+        return super().upload(db, op, run, table, live)
+
+Mixed(config, record, seed=1, readers=1).run(sys.stdin.read)
 """
 
 
@@ -35,7 +43,7 @@ def server(checkout):
 
 @contextmanager
 def busy_clients(checkout, config, record):
-    command = [sys.executable, "-B", "-c", WORKLOAD, NAME, config, record]
+    command = [sys.executable, "-B", "-c", WORKLOAD, NAME, either_release.__file__, config, record]
     environment = os.environ | {"PYTHONPATH": str(checkout / "python")}
     with subprocess.Popen(command, cwd=checkout, env=environment, stdin=subprocess.PIPE) as clients:
         try:
@@ -43,7 +51,9 @@ def busy_clients(checkout, config, record):
         except BaseException:
             clients.kill()
             raise
-    assert clients.returncode == 0, f"the clients of {NAME} have found the violations above"
+    assert clients.returncode == 0, f"the clients of {NAME} have failed"
+    problems = checker.check(record)
+    assert not problems, "\n".join(map(str, problems[:20]))
 
 
 if __name__ == "__main__":

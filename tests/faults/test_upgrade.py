@@ -22,6 +22,7 @@ from tests.client.test_changing_nodes import operate
 from tests.waiting import eventually
 
 from . import checker, previous_release, schedule
+from .either_release import CountsKeptRecords
 from .machines import SETTINGS, faulty_cluster
 from .record import Record
 from .transitions import PATIENCE, destroy_two
@@ -31,6 +32,10 @@ OLD, NEW = previous_release.NAME, corrow.__version__
 LONGEST_STALL_SECONDS = 2
 
 pytestmark = pytest.mark.timeout(900, func_only=True)  # The build has no limit.
+
+
+class MixedWorkload(CountsKeptRecords, Workload):
+    pass
 
 
 @pytest.fixture(scope="session")
@@ -94,7 +99,7 @@ def test_an_upgrade_goes_forth_and_back_and_is_finalised_under_load(old_checkout
         machines.cluster.connect() as db,
         previous_release.busy_clients(old_checkout, machines.cluster.config, tmp_path / "old-clients"),
     ):
-        workload = Workload(machines.cluster.config, tmp_path / "new-clients", seed=0)
+        workload = MixedWorkload(machines.cluster.config, tmp_path / "new-clients", seed=0)
 
         def move(numbers, release):
             replace_in_turn(machines, workload, programs[release], numbers)
@@ -142,7 +147,7 @@ def test_killed_nodes_go_forth_back_and_forth_under_load(old_checkout, programs,
         machines.cluster.connect(timeout=PATIENCE) as db,
         previous_release.busy_clients(old_checkout, machines.cluster.config, tmp_path / "old-clients"),
     ):
-        workload = Workload(machines.cluster.config, tmp_path / "new-clients", seed=0, readers=1)
+        workload = MixedWorkload(machines.cluster.config, tmp_path / "new-clients", seed=0, readers=1)
 
         def upgrade():
             workload.await_batches(20)
@@ -170,7 +175,7 @@ def test_nine_nodes_go_forth_back_and_forth_under_load(old_checkout, programs, t
         machines.cluster.connect(timeout=PATIENCE) as db,
         previous_release.busy_clients(old_checkout, machines.cluster.config, tmp_path / "old-clients"),
     ):
-        workload = Workload(machines.cluster.config, tmp_path / "new-clients", seed=0, readers=1)
+        workload = MixedWorkload(machines.cluster.config, tmp_path / "new-clients", seed=0, readers=1)
 
         def upgrade():
             workload.await_batches(20)
