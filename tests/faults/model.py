@@ -12,10 +12,6 @@ class UnknownVersion(Exception):
     pass
 
 
-def identities(events):
-    return pc.binary_join_element_wise(*(events[name].cast(pa.string()) for name in ["event", "time"]), " ")
-
-
 class Model:
     """A run has one writer, whose writes take effect in the order sent."""
 
@@ -82,8 +78,8 @@ class Model:
         self.swaps[run].append((call, version))
 
     def _kept_records(self, call, events):
-        """Each event keeps its number's record in the current version. If that lacks the number, the event
-        has its record of the last current version that had its number at its time.
+        """Each event keeps its number's record in the current version. If that lacks the number, the last
+        current one that had it gives its record, but only to an event of the same time.
 
         Only a workload that may meet nodes of 0.9.0 counts the records. Those nodes ignore the time.
         """
@@ -93,16 +89,11 @@ class Model:
         old = pa.concat_tables(versions, promote_options="permissive")
         if "raw" not in old.column_names:
             return pa.nulls(len(events), pa.string())
-        by_number = old["raw"].take(pc.index_in(events["event"], old["event"]))
-        if self.record_counts.get(call.get("answer", {}).get("id")) == len(by_number.drop_null()):
-            return by_number
+        last = old.select(["time", "raw"]).take(pc.index_in(events["event"], old["event"]))
+        if self.record_counts.get(call.get("answer", {}).get("id")) == len(last["raw"].drop_null()):
+            return last["raw"]
         is_current = pc.is_in(events["event"], versions[0]["event"])
-        back = events.filter(pc.invert(is_current))
-        old = old.filter(pc.is_in(old["event"], back["event"]))
-        by_time = old["raw"].take(pc.index_in(identities(back), identities(old)))
-        return pc.replace_with_mask(
-            by_number.combine_chunks(), pc.invert(is_current).combine_chunks(), by_time.combine_chunks()
-        )
+        return pc.if_else(pc.or_(is_current, pc.equal(last["time"], events["time"])), last["raw"], None)
 
     def came_after(self, run, watermark):
         """The live run began after the batch that set the watermark. After a trim it may lie below it."""
