@@ -8,3 +8,6 @@ From the list for 0.9.0, B34. It took `trust_numbers`, which the refusal advised
 Refusing all ties that come back was tried first. It turned away every script that says `trust_numbers` for its ties and undoes a trim, which is just what that word is for.
 
 **Test.** `test_a_new_number_gets_no_record_of_an_earlier_numbering`, `test_trust_does_not_give_a_new_event_the_record_of_a_dropped_one`.
+
+**The fault tests' model had the bug too**: it gave a number that came back its last record, whatever its time. It now needs that time, and allows the refusal of a lone twin.
+While nodes of 0.9.0 may answer, the workload counts each reprocessing's records, which tells the model whose rule holds. The clients of 0.9.0 are judged by today's checker.

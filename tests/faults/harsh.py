@@ -119,7 +119,8 @@ class HarshWorkload(Workload):
                 snapshot = self.write("revert", partial(db.revert, run, version), run=run, version=version)
             else:
                 table = self.recalibrated(rng, self.closed[run])
-                snapshot = self.write("reprocess", partial(db.reprocess, table, **self.ties), table, run=run)
+                send = partial(db.reprocess, table, **self.ties)
+                snapshot = self.write("reprocess", send, table, run=run, **self.ties)
             versions[run].append(self.describe(db, snapshot.id).runs[run])
 
     def recalibrated(self, rng, table):

@@ -12,10 +12,15 @@ class UnknownVersion(Exception):
     pass
 
 
+def times_by_number(events):
+    return dict(zip(events["event"].to_pylist(), events["time"].to_pylist(), strict=True))
+
+
 class Model:
     """A run has one writer, whose writes take effect in the order sent."""
 
     def __init__(self, record):
+        self.record = record
         self.snapshots = {}  # By id: the first description.
         for call in record.answered("snapshot"):
             self.snapshots.setdefault(
@@ -94,6 +99,23 @@ class Model:
             return last["raw"]
         is_current = pc.is_in(events["event"], versions[0]["event"])
         return pc.if_else(pc.or_(is_current, pc.equal(last["time"], events["time"])), last["raw"], None)
+
+    def revives_a_twin(self, call):
+        """Whether the reprocessing, without records or a key, brings a dropped number back at its last time,
+        which it had shared then, and shares now with an event that the run has kept.
+        """
+        request, table = call["request"], self.record.table(call["request"]["table"])
+        if "key" in request or "raw" in table.column_names:
+            return False
+        run, given = request["run"], times_by_number(table)
+        order = [version for swap, version in reversed(self.swaps[run]) if swap["start"] < call["start"]]
+        current, *earlier = (times_by_number(self.versions[run, version]) for version in [*order, 1])
+        kept_times = {time for number, time in given.items() if number in current}
+        for number in given.keys() - current.keys():
+            last, time = next((each for each in earlier if number in each), {}), given[number]
+            if last.get(number) == time and time in kept_times and [*last.values()].count(time) > 1:
+                return True
+        return False
 
     def came_after(self, run, watermark):
         """The live run began after the batch that set the watermark. After a trim it may lie below it."""

@@ -1,15 +1,17 @@
 """The checker notices a falsified record. `python -m tests.faults plant` tries it on real bugs."""
 
 import json
+from contextlib import suppress
 from functools import partial
 
+import corrow
 import numpy as np
 import pyarrow as pa
 import pytest
 
 from tests import reference
 
-from . import arranged
+from . import arranged, traffic
 from .checker import ACCESS, ATOMIC, DURABLE, EXACT, HONEST, RAW, Checker, without_nulls
 from .record import Record, Recorder
 from .workload import Workload
@@ -205,6 +207,28 @@ def test_a_trim_where_a_batch_ended_takes_the_watermark_back(tmp_path):
     )
     judge = made_up(tmp_path, append(0, 1, 10), append(2, 1, 30), trim, described, append(8, 2, 15))
     assert not list(judge.watermarks())
+
+
+@pytest.mark.parametrize(
+    ("saved", "given", "excused"), [([1, 1], [1, 1], True), ([1, 2], [1, 1], False), ([1, 1], [1, 2], False)]
+)
+def test_a_dropped_number_may_be_refused_only_as_a_twin(cluster, tmp_path, saved, given, excused):
+    def events(numbers, times):
+        times = [traffic.ORIGIN + each for each in times]
+        return pa.table({"run": [1] * len(times), "event": numbers, "time": times})
+
+    workload = Workload(cluster.config, tmp_path, seed=0)
+    with workload.connect(workload.patience) as db, suppress(corrow.InputError):
+        for op, table in [
+            ("load", events([0, 1], saved).append_column("raw", [[b"a", b"b"]])),
+            ("reprocess", events([1, 2], [5, 6])),
+            ("reprocess", events([0, 1], given)),
+        ]:
+            workload.describe(db, workload.upload(db, op, 1, table).id)
+    judge = Checker(Record(tmp_path))
+    last = judge.record.sent("reprocess")[-1]
+    assert judge.model.revives_a_twin(last) == ("error" in last) == excused
+    assert last not in [each.call for each in judge.errors() if "audit" not in each.problem]
 
 
 def refusals(record):
