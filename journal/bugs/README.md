@@ -77,6 +77,8 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 - [A watch kept the reach of an old `include`](b43-watch-rereads-files.md)
 - [A second loop over a failed stream ended normally](b44-stream-ends-after-error.md)
 - [A dropped batch's time was live](b45-dropped-batch-is-live.md)
+- [After several failed appends, a left-out batch's time was live](failed-appends-leave-live-time.md)
+- [A batch that was sent again with a mended `until` lost its time](mended-append-loses-its-time.md)
 - [Scripts aborted or hung at exit after DuckDB's `limit`](b46-exit-after-duckdb-limit.md)
 - [Ctrl-C under DuckDB did nothing](b47-ctrl-c-under-duckdb.md)
 - [`save` stopped at 100 million rows](b50-save-stops-at-limit.md)

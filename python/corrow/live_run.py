@@ -9,11 +9,11 @@ from concurrent.futures import Future, wait
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
+from hashlib import sha256
 from itertools import count
 from statistics import median
 from typing import Any, Self
 
-import numpy as np
 import pyarrow as pa
 
 from corrow import times, workers
@@ -35,23 +35,46 @@ _BYTES_IN_LANE = 1 << 20
 
 
 @dataclass(frozen=True)
+class _Extent:
+    """What is remembered of a batch. One that has failed may have a wrong `until`, or wrong times."""
+
+    until: int
+    first_row: bytes | None = None  # Its digest.
+    # The events' times. None if there are no events, or only the cluster can work them out.
+    first: int | None = None
+    last: int | None = None
+
+    def start_after(self, failed: "_Extent") -> int | None:
+        """Where this batch starts if it leaves out the failed one. None if it evidently does not."""
+        if self.first_row is not None and self.first_row == failed.first_row:
+            return None
+        end = failed.until
+        if self.first is not None and failed.first is not None and failed.last is not None:
+            if self.first <= failed.first:
+                return None
+            if self.until <= end:  # The failed one's end was too late.
+                return self.first
+            if failed.last < self.first:  # Its end may have been too early.
+                end = max(end, failed.last + 1)
+        return end if end < self.until and (self.first is None or end <= self.first) else None
+
+
+@dataclass(frozen=True)
 class _Batch:
     request: Json
     schema: pa.Schema
     pieces: list[pa.RecordBatch]
 
-    @property
-    def first_time(self) -> int | None:
-        """None if it has no events, or only the cluster can work out their times."""
-        if (
-            self.request.get("set")
-            or "time" not in self.schema.names
-            or self.schema.field("time").type != pa.int64()
-        ):
-            return None
-        return min(
-            (int(np.min(piece["time"].drop_null(), initial=2**63 - 1)) for piece in self.pieces), default=None
-        )
+    def extent(self) -> _Extent:
+        pieces = [piece for piece in self.pieces if len(piece)]
+        if not pieces:
+            return _Extent(self.request["until"])
+        extent = _Extent(self.request["until"], sha256(pieces[0].take([0]).serialize()).digest())
+        has_times = all("time" in piece.column_names and piece["time"].type == pa.int64() for piece in pieces)
+        if self.request.get("set") or not has_times:
+            return extent
+        stamps = pa.chunked_array([piece["time"] for piece in pieces]).drop_null().to_numpy()
+        return replace(extent, first=int(stamps.min()), last=int(stamps.max())) if len(stamps) else extent
 
 
 @dataclass(frozen=True)
@@ -97,8 +120,7 @@ class LiveRun:
         self._in_flight: deque[_InFlight] = deque()  # The oldest first.
         self._failure: BaseException | None = None  # The first, of a submitted batch.
         self._failed_until: float = math.inf  # The end of the earliest that failed.
-        # The first time, if known, and the end of each `append` that has failed and that no batch has passed.
-        self._dropped: list[tuple[int | None, int]] = []
+        self._dropped: list[_Extent] = []  # Each `append` that has failed and that no batch has passed.
         self._last_until: int | None = None  # Of the batch that was acknowledged last.
         self._last_saved = 0.0  # By time.monotonic.
         self._transfer, self._places = Transfer(_MOST_IN_FLIGHT), count()
@@ -125,7 +147,7 @@ class LiveRun:
         except BaseException:
             if since is not None or (batch.pieces if batch else events is not None):
                 with suppress(InputError):
-                    self._dropped.append((batch.first_time if batch else None, times.instant(until, "until")))
+                    self._dropped.append(batch.extent() if batch else _Extent(times.instant(until, "until")))
             raise
 
     def submit(
@@ -226,15 +248,10 @@ class LiveRun:
 
     def _save(self, batch: _Batch, after: int | None, share: Share, lane: int) -> Snapshot:
         """A batch starts where a failed one ended, unless the cluster finds that it has earlier events."""
-        until, starts = batch.request["until"], set[int]()
+        starts: set[int] = set()
         if self._dropped and after is not None and "since" not in batch.request:
-            first = batch.first_time
-            for its_first, end in self._dropped:
-                if first is not None and its_first is not None and its_first < first and until <= end:
-                    starts.add(first)  # That one's end was wrong.
-                elif end < until and (first is None or end <= first):
-                    starts.add(end)
-        for since in sorted((each for each in starts if each > (after or 0)), reverse=True):
+            starts = {at for at in map(batch.extent().start_after, self._dropped) if at and at > after}
+        for since in sorted(starts, reverse=True):
             with suppress(InputError):
                 return self._send(
                     replace(batch, request=batch.request | {"since": since}), after, share, lane
@@ -282,7 +299,7 @@ class LiveRun:
         with self._lock:
             self._last_until, self._last_saved = until, time.monotonic()
             self._dropped = [
-                (first, end) for first, end in self._dropped if end > until and (first or until) >= until
+                each for each in self._dropped if each.until > until and (each.first or until) >= until
             ]
             self.watermark = until if self.watermark is None else max(self.watermark, until)
             if share.size < _BYTES_IN_LANE and self._pace.calls_for_a_move(began):

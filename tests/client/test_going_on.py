@@ -224,3 +224,26 @@ def test_whichever_failed_batches_are_left_out_are_off(db, failing, sent, second
             append(seconds)
     (described,) = db.snapshot().describe_runs()
     assert sum(end - begin for begin, end in described["recorded"]) == seconds_live * second
+
+
+@pytest.mark.parametrize("kind", ["plain", "dates", "set"])
+def test_a_batch_that_is_sent_again_with_a_mended_end_keeps_its_time(db, kind):
+    with db.open_run(1) as run:
+        for number in range(3):
+            time = T0 + (number + 1) * 1000 * MS - 1
+            times = pa.array([time], pa.timestamp("ns", "UTC") if kind == "dates" else pa.int64())
+            events = {"event": [number], "stamp" if kind == "set" else "time": times}
+            options = {"set": {"time": "stamp * 1 ns"}} if kind == "set" else {}
+            with pytest.raises(corrow.InputError, match="must be later"):
+                run.append(events, time, **options)
+            run.append(events, time + 1, since=None if number else T0, **options)
+    assert events_and_seconds(db) == (3, 3)
+
+
+def test_a_batch_that_is_left_out_for_an_early_end_is_off(db):
+    with db.open_run(1) as run:
+        run.append(*second(0))
+        with pytest.raises(corrow.InputError):
+            run.append(second(1)[0], second(0)[1])
+        run.append(*second(2))
+    assert events_and_seconds(db) == (20, pytest.approx(2.1))  # It is off up to its last event.
