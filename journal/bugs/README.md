@@ -53,7 +53,8 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Which event is which
 
-[scores-of-an-old-numbering](scores-of-an-old-numbering.md), [skipped-times-refuse-scores](skipped-times-refuse-scores.md), [rank-taken-for-a-swap](rank-taken-for-a-swap.md), [vouch-joins-earlier-versions](vouch-joins-earlier-versions.md), [record-of-an-old-numbering](record-of-an-old-numbering.md),
+[scores-of-an-old-numbering](scores-of-an-old-numbering.md), [skipped-times-refuse-scores](skipped-times-refuse-scores.md), [rank-taken-for-a-swap](rank-taken-for-a-swap.md),
+[expiry-revives-unchecked-link](expiry-revives-unchecked-link.md), [pointer-with-and-without-digest](pointer-with-and-without-digest.md), [vouch-through-an-old-node](vouch-through-an-old-node.md), [vouch-joins-earlier-versions](vouch-joins-earlier-versions.md), [record-of-an-old-numbering](record-of-an-old-numbering.md),
 [own-crc-in-a-reprocessing](own-crc-in-a-reprocessing.md), [restore-forgets-numberings](restore-forgets-numberings.md), [key-from-the-rows-order](key-from-the-rows-order.md),
 [times-after-two-steps](times-after-two-steps.md), [reused-number-and-lost-index](reused-number-and-lost-index.md), [vouch-exit-status](vouch-exit-status.md)
 

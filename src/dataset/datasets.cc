@@ -173,7 +173,7 @@ void Datasets::add_operations(Api& api) {
   write(api.actions, "expire", [noted, &context](const Caller& caller, const Json& request) {
     return noted(request, [&] {
       if (dataset::flag_of(request, "yes"))
-        check_runs_with_friends(context, dataset::dataset_of(request), caller.working);
+        check_before_expiry(context, dataset::dataset_of(request), caller.working);
       return expire(context, caller, author_of(context, caller, "expire", request), request);
     });
   });

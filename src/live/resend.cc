@@ -9,6 +9,15 @@
 #include "writing/record_digest.h"
 
 namespace corrow::dataset {
+namespace {
+
+uint64_t total_length(std::span<const Address> addresses) {
+  uint64_t total = 0;
+  for (const Address& address : addresses) total += address.length;
+  return total;
+}
+
+}  // namespace
 
 void compare_resent(ObjectReader& source, const LiveBatch& batch, size_t count, const pb::Version& version,
                     std::span<const SegmentInfo> segments) {
@@ -23,6 +32,7 @@ void compare_resent(ObjectReader& source, const LiveBatch& batch, size_t count, 
   uint64_t fields = -fields_digest(resent);
   uint64_t raw = -raw_digest(resent);
   uint64_t bytes = count > 0 ? -records_digest(numbers_of(resent), batch.records) : 0;
+  uint64_t lengths = count > 0 && !batch.records.empty() ? -total_length(addresses_of(resent)) : 0;
   for (const SegmentInfo& segment : segments) {
     if (segment.last_time < start || segment.first_time >= end) continue;
     const uint32_t first = rows_before(source, segment, start);
@@ -30,9 +40,11 @@ void compare_resent(ObjectReader& source, const LiveBatch& batch, size_t count, 
     rows += stored.rows;
     fields += fields_digest(stored);
     raw += raw_digest(stored);
+    lengths += total_length(stored.columns.back().values<Address>());
     if (rows + count <= count) bytes += read_records_digest(source, stored);
   }
-  if (rows == 0 && fields == 0 && raw == 0 && bytes == 0) return;
+  // The same pointers may have come with and without their digests, which `bytes` leaves out.
+  if (rows == 0 && fields == 0 && (raw == 0 || lengths != 0) && bytes == 0) return;
   const std::string difference = rows != 0
                                      ? std::format("{} events are saved, and it has {}", rows + count, count)
                                  : fields != 0 ? "the events' values differ"

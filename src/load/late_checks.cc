@@ -65,11 +65,20 @@ Inherited compare(Context& context, const Ancestor& earlier, const Ancestor& lat
   return comparison.result();
 }
 
-// The version keeps its `link` unless the two have other records under some number.
-pb::Numbering check_records(Context& context, VersionId id, pb::Numbering link,
+// The version keeps its `link` unless the two have other records under some number. For one that is freed,
+// the nearest on its side of the link stands in.
+pb::Numbering check_records(Context& context, const Numberings& all, VersionId id, pb::Numbering link,
                             const std::function<void()>& step) {
-  const std::optional<Ancestor> later = readable(context.catalog.view(), id);
-  const std::optional<Ancestor> earlier = readable(context.catalog.view(), {link.same_as(), id.run});
+  std::optional<Ancestor> later, earlier;
+  for (std::set heirs{id.write}; const Version& each : all.versions()) {
+    if (heirs.contains(each.compared.same_as())) heirs.insert(each.id.write);
+    if (!later && heirs.contains(each.id.write)) later = readable(context.catalog.view(), each.id);
+  }
+  for (uint64_t write = link.same_as(); const Version& each : all.versions() | std::views::reverse) {
+    if (earlier || each.id.write != write) continue;
+    earlier = readable(context.catalog.view(), each.id);
+    write = each.compared.same_as();
+  }
   const Inheritance::Rule rule{
       .key = {"event"}, .records = Inheritance::Records::kOwn, .knows_times = true, .step = step};
   if (earlier && later && compare(context, *earlier, *later, rule).has_other_record) {
@@ -86,13 +95,13 @@ std::optional<pb::Numbering> check(Context& context, const Numberings& all, cons
   const uint32_t run = version.id.run;
   const auto made = context.catalog.view().read<pb::Version>(key::version(version.id));
   const auto replaced = context.catalog.view().read<pb::Version>(key::version({version.replaced, run}));
+  if (version.compared.same_as() != 0) return check_records(context, all, version.id, version.compared, step);
   if (!made || !replaced) return std::nullopt;
-  if (version.compared.same_as() != 0) return check_records(context, version.id, version.compared, step);
   if (may_have_same_events(*made, *replaced)) {
     pb::Numbering link = kept_numbering(version.replaced);
     if (!has_own_records(*made)) return link;
     // Without the evidence, an earlier refusal stands.
-    if (!version.is_settled) return check_records(context, version.id, link, step);
+    if (!version.is_settled) return check_records(context, all, version.id, link, step);
   }
 
   const std::optional<Ancestor> later = readable(context.catalog.view(), version.id);
@@ -192,8 +201,7 @@ Numberings checked_numberings(Context& context, const std::string& dataset, uint
   return numberings_of(context, dataset, run, findings);
 }
 
-void check_runs_with_friends(Context& context, const std::string& dataset,
-                             const std::function<void()>& step) {
+void check_before_expiry(Context& context, const std::string& dataset, const std::function<void()>& step) {
   context.catalog.sync();
   std::set<uint32_t> runs;
   {
@@ -201,6 +209,16 @@ void check_runs_with_friends(Context& context, const std::string& dataset,
     view.scan<pb::Version>(key::kVersions, [&](const std::string& key, const auto& version) {
       if (!version->freed() && version->addition().of_dataset() == dataset) runs.insert(run_in(key));
     });
+  }
+  // Without the evidence such a link is believed, also for a result, of which the catalog knows nothing.
+  const auto is_unchecked_link = [](const Version& each) {
+    return !each.is_settled && each.compared.same_as() != 0;
+  };
+  const auto table = context.tables.latest(context.catalog.view(), dataset);
+  for (const RunTable::Entry& entry : table->closed) {
+    step();
+    if (std::ranges::any_of(numberings_of(context, dataset, entry.id.run).versions(), is_unchecked_link))
+      runs.insert(entry.id.run);
   }
   for (const uint32_t run : runs) save(context, dataset, check_unsettled(context, dataset, run, step));
 }

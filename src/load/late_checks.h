@@ -12,8 +12,9 @@ namespace corrow::dataset {
 Numberings checked_numberings(Context& context, const std::string& dataset, uint32_t run,
                               const std::function<void()>& step);
 
-// Does that for the dataset's runs that have friends, before an expiry frees the evidence.
-void check_runs_with_friends(Context& context, const std::string& dataset, const std::function<void()>& step);
+// Does that before an expiry frees the evidence, for the runs that have friends, or records that release
+// 0.9.0 has compared only by their checksums.
+void check_before_expiry(Context& context, const std::string& dataset, const std::function<void()>& step);
 
 // Turns release 0.9.0's records in `numbering/` into changes, which have notes, once no node writes them.
 void log_old_findings(Context& context);

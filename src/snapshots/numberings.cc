@@ -49,11 +49,15 @@ void put_findings(Transaction& transaction, const std::string& dataset, const Ru
 Numberings::Numberings(RunHistories& histories, const CatalogView& view, const std::string& dataset,
                        uint32_t run, std::span<const pb::Finding> unsaved) {
   std::map<uint64_t, std::set<uint64_t>> vouched;  // As release 0.9.0 has them: by each group's first.
+  std::set<uint64_t> checked;                      // Those that have a final finding.
   const auto state = [&](Version& version, const pb::Numbering& numbering) {
+    // A node of release 0.9.0 answers a vouch by key with a link that is not final.
+    const bool is_first_link =
+        numbering.same_as() != 0 && version.compared.same_as() == 0 && !checked.contains(version.id.write);
     if (&version == versions_.data()) is_renumbered_elsewhere_ = numbering.times_mislead();
     if (numbering.is_vouched()) {
       vouched[numbering.same_as()].insert({numbering.same_as(), version.id.write});
-    } else if (numbering.is_final() || !version.compared.is_final()) {
+    } else if (numbering.is_final() || !version.compared.is_final() || is_first_link) {
       version.compared = numbering;
       version.is_settled = true;
     }
@@ -75,6 +79,7 @@ Numberings::Numberings(RunHistories& histories, const CatalogView& view, const s
   std::vector<std::set<uint64_t>> named;
   for (const pb::Finding& finding : findings) {
     if (places_.contains(finding.write())) state(versions_[places_[finding.write()]], finding.numbering());
+    if (finding.numbering().is_final()) checked.insert(finding.write());
     if (finding.has_renumbered_elsewhere()) is_renumbered_elsewhere_ = finding.renumbered_elsewhere();
     if (!finding.alike().empty()) named.emplace_back(std::from_range, finding.alike());
   }
@@ -84,8 +89,7 @@ Numberings::Numberings(RunHistories& histories, const CatalogView& view, const s
     const auto other = places_.find(version.compared.same_as());
     if (other == places_.end() || !records[own] || !records[other->second]) continue;
     const pb::Version &later = *records[own], &earlier = *records[other->second];
-    if (!version.compared.is_final() && has_own_records(later) && earlier.raw_digest() != 0 &&
-        !later.freed() && !earlier.freed()) {
+    if (!version.compared.is_final() && has_own_records(later) && earlier.raw_digest() != 0) {
       version.is_settled = false;
       continue;
     }

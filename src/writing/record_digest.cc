@@ -19,8 +19,7 @@ constexpr size_t kDigestBytes = 8;
 
 uint64_t print_of(std::optional<std::string_view> record) {
   if (!record) return 0;
-  if (!record->starts_with(kPointerMark) || record->size() <= kFlagByte + kDigestBytes)
-    return hash_bytes(*record) | 1;
+  if (!record->starts_with(kPointerMark) || record->size() <= kFlagByte) return hash_bytes(*record) | 1;
   std::string place(*record);
   uint64_t digest = 0;
   if ((place[kFlagByte] & kFlag) != 0) {

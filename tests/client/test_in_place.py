@@ -524,6 +524,23 @@ def test_pointers_with_and_without_digests_are_the_same_records(db, site):
     assert first.compare(later).unchanged == len(given)
 
 
+def test_a_batch_may_come_again_with_digests_however_short_its_pointers(cluster, dataset, tmp_path):
+    (tmp_path / "a").write_bytes(b"record")
+    batch = {
+        "run": [1],
+        "event": [0],
+        "time": [T0],
+        "raw_file": ["r/a"],
+        "raw_offset": [0],
+        "raw_length": [6],
+    }
+    with cluster.connect(dataset, raw_roots={"r": tmp_path}) as db:
+        db.open_run(1).append(batch | {"raw_crc32": [zlib.crc32(b"record")]}, until=T0 + 1)
+        assert db.open_run(1).append(batch, until=T0 + 1).count() == 1
+        with pytest.raises(corrow.ConflictError, match="raw records differ"):
+            db.open_run(1).append(batch | {"raw_length": [5]}, until=T0 + 1)
+
+
 @pytest.mark.xfail(strict=True, reason="with `raw_crc32`, the load does not read these records")
 def test_a_replaced_file_is_noticed_if_the_given_crc_covers_only_a_varying_header(db, site, tmp_path):
     def numbered(edition):

@@ -43,3 +43,10 @@ def test_both_releases_agree_on_what_either_has_reprocessed(mixed):  # noqa: F81
                 assert (
                     followed(new.snapshot(), mine.dataset) == followed(old.snapshot(), mine.dataset) == {*ALL}
                 )
+
+    with mixed.cluster.connect("vouched") as db, mixed.cluster.connect("vouched.mine") as mine:
+        copy_energy(mine, db.load(version(PAIRED, raw=40)))
+        with db.through(NEW) as new, db.through(OLD) as old:
+            assert followed(new.reprocess(version(PAIRED, fit=1), trust_numbers=True), mine.dataset) is None
+            assert old.vouch(1, key="module") == []
+            assert followed(new.snapshot(), mine.dataset) == {*ALL}

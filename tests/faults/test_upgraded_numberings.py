@@ -18,6 +18,11 @@ from .test_mixed_releases import old_program  # noqa: F401
 pytestmark = pytest.mark.timeout(900, func_only=True)  # The build has no limit.
 
 
+def expire(db):
+    db.expire(0, yes=True)
+    eventually(lambda: db.usage()["to_free"] == 0)
+
+
 def test_what_the_last_release_stored_is_read_rightly_and_outlasts_a_restore(
     old_program,  # noqa: F811
     tmp_path,
@@ -38,6 +43,16 @@ def test_what_the_last_release_stored_is_read_rightly_and_outlasts_a_restore(
                 db.reprocess(frames(first, 50, lambda _: b"", fit=range(50))).count(friends=[name + ".f"])
                 == 50
             )
+        for name, first in ("same_expired", 1), ("slip_expired", 0):
+            db = cluster.connect(name)
+            db.load(frames(1, 50, lambda _: b"")).tag("paper")
+            cluster.connect(name + ".f").add_columns({"run": [1], "event": [5], "psd": [1]}, of=name)
+            db.reprocess(later := frames(first, 50, lambda _: b"", fit=range(50)))
+            db.reprocess(later.drop_columns("raw"), set="fit = fit + 1")
+            expire(db)
+        lone = cluster.connect("no_friend")
+        lone.load(frames(1, 50, lambda _: b"")).search(prompt="event == 5").save(tmp_path / "5.parquet")
+        lone.reprocess(frames(0, 50, lambda _: b"", fit=range(50)))
         v = cluster.connect("v")
         copy_energy(cluster.connect("v.1"), v.load(in_order(TIMES, each_its_own)))
         copy_energy(cluster.connect("v.2"), v.trim(1, START + 300 * MS))
@@ -47,10 +62,16 @@ def test_what_the_last_release_stored_is_read_rightly_and_outlasts_a_restore(
         cluster.down()
         cluster.start()
 
+        expire(lone)
+
         def check():
-            assert cluster.connect("same").snapshot().count(friends=["same.f"], prompt="psd == 1") == 1
+            for name in "same", "same_expired":
+                assert cluster.connect(name).snapshot().count(friends=[name + ".f"], prompt="psd == 1") == 1
+            for name in "slip", "slip_expired":
+                with pytest.raises(InputError, match="renumbered"):
+                    cluster.connect(name).snapshot().count(friends=[name + ".f"])
             with pytest.raises(InputError, match="renumbered"):
-                cluster.connect("slip").snapshot().count(friends=["slip.f"])
+                lone.snapshot().search(events=tmp_path / "5.parquet")
             assert followed(v.snapshot(), "v.1") is None and len(followed(v.snapshot(), "v.2")) == 30
 
         check()
