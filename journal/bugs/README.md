@@ -62,6 +62,7 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 - [`pick = "closest"` ranked times as floats](b38-closest-rounds.md)
 - [More large integers became floats](large-integers-as-floats.md)
+- [Quotients of a time were followed by their text](quotients-followed-by-text.md)
 - [A start of 0 left out negative times](b39-open-start.md)
 - [Narrow bins of time filled unevenly](b40-uneven-bins.md)
 - [A resumed search reported too few entries](b41-resumed-entries.md)

@@ -1,6 +1,6 @@
 """The histogram in a search's report, as an object and as rows."""
 
-from itertools import pairwise
+from itertools import pairwise, zip_longest
 from math import inf, prod
 from pathlib import Path
 from typing import Any
@@ -14,6 +14,8 @@ from corrow.extras import require
 from corrow.origin import Origin
 from corrow.saved import save_table
 from corrow.wire import Json
+
+_EdgeType = tuple[pa.DataType, float, float]  # With the far ends of the underflow and the overflow.
 
 
 def to_hist(found: Json) -> Any:
@@ -35,6 +37,17 @@ def to_hist(found: Json) -> Any:
 
 def to_table(found: Json) -> pa.Table:
     """A row for each bin, with the underflows and overflows."""
+    return to_tables([found])[0]
+
+
+def to_tables(histograms: list[Json]) -> list[pa.Table]:
+    """A table for each histogram. An axis's edges have the same type in all the tables."""
+    alike = zip_longest(*(found["axes"] for found in histograms))
+    edge_types = [_edge_type([axis for axis in axes if axis]) for axes in alike]
+    return [_table(found, edge_types) for found in histograms]
+
+
+def _table(found: Json, edge_types: list[_EdgeType]) -> pa.Table:
     along: list[tuple[list[str], list[Any]]] = [
         (["start", "end"], group["values"])
         if group["of"] == "time"
@@ -42,8 +55,8 @@ def to_table(found: Json) -> pa.Table:
         for group in found.get("groups", ())
     ]
     kinds = [pa.int64()] * len(along)
-    for name, axis in zip("xyzw", found["axes"], strict=False):
-        kind, ends = _ends_of_bins(axis)
+    for name, axis, (kind, least, most) in zip("xyzw", found["axes"], edge_types, strict=False):
+        ends = [least, *map(type(least), axis["edges"]), most]
         kinds.append(kind)
         along.append(([f"{name}_low", f"{name}_high"], [*pairwise(ends)]))
     sizes = [len(values) for _, values in along]
@@ -63,16 +76,17 @@ def to_table(found: Json) -> pa.Table:
     return pa.table(dict(columns))
 
 
-def _ends_of_bins(axis: Json) -> tuple[pa.DataType, list[Any]]:
+def _edge_type(axes: list[Json]) -> _EdgeType:
     """Floats, unless those would round an edge. Then integers, whose flow bins end where their type does."""
-    edges = axis["edges"]
+    edges = [edge for axis in axes for edge in axis["edges"]]
     if all(float(edge) == edge for edge in edges):
-        return pa.float64(), [-inf, *map(float, edges), inf]
+        return pa.float64(), -inf, inf
     for kind, least, most in (pa.int64(), -(2**63), 2**63 - 1), (pa.uint64(), 0, 2**64 - 1):
         if all(int(edge) == edge and least <= edge <= most for edge in edges):
-            return kind, [least, *map(int, edges), most]
+            return kind, least, most
     raise InputError(
-        f"a float would round the edges of `{axis['of']}` in a table. Make them all whole numbers of 64 bits"
+        f"a float would round the edges of `{axes[0]['of']}` in a table. "
+        "Make them all whole numbers of 64 bits"
     )
 
 

@@ -11,7 +11,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from corrow import summaries
+from corrow import histograms, summaries
 from corrow.copies import copied
 from corrow.digits import float_loses
 from corrow.errors import InputError
@@ -143,9 +143,12 @@ def table(searches: Sequence[Json], found: Sequence[Json], output: str, labelled
     if output == "count":
         answers = pa.table({"count": pa.array([report["count"] for report in found], pa.int64())})
     else:
-        parts = [
-            summaries.table(report, output, search) for search, report in zip(searches, found, strict=True)
-        ]
+        if output == "histogram":
+            parts = histograms.to_tables([report[output] for report in found])
+        else:
+            parts = [
+                summaries.table(its, output, search) for search, its in zip(searches, found, strict=True)
+            ]
         if not parts:
             return labelled
         if any(part.column_names != parts[0].column_names for part in parts):

@@ -139,6 +139,15 @@ ROUNDED = [
     "time / 1 us - tof - start / 1 us",
     "(time / 1 s > start / 1 s + 1e-7)",
     "time // 12.5 ns",
+    "floor(where(module == 0, time / 25 ns, 0))",
+    "floor(abs(time / 25 ns))",
+    "max(time / 25 ns, 0) % 2",
+    "floor((module == 0) * (time / 25 ns))",
+    "floor(time * 40 MHz)",
+    "time * 1e-3 - start * 1e-3",
+    "(time / 25 ns >= time // 25 ns + 1)",
+    "(time // 1 us / 1 MHz <= time)",
+    f"(time / 1 ns > {EPOCH + 1})",
     "start + tof",
     "seconds * 1 s + tof",
     f"{EPOCH + 1} ns + tof",
@@ -166,6 +175,10 @@ def test_no_part_of_a_search_rounds_a_time_beside_a_float(snapshot):
         {"near": {"mu": look | {"sums": {"t": "time"}}}},
         {"define": {"t": "time / 1 us"}, "where": "delayed.t - prompt.t < 0.1"},
         {"near": {"mu": look | {"columns": {"t": "time"}}}, "where": "mu_t + prompt.tof > 0"},
+        {"near": {"mu": look | {"columns": {"t": "time / 1 us"}}}, "where": "prompt.time / 1 us - mu_t < 1"},
+        {"near": {"mu": look | {"columns": {"t": "time / 25 ns"}}}, "where": "floor(mu_t) % 2 == 1"},
+        {"near": {"mu": look | {"sums": {"t": "time / 25 ns"}}}, "where": "mu_t % 2 < 1"},
+        {"where": "delayed.start * delayed.module / 1 us - prompt.start * (1 - prompt.module) / 1 us < 1"},
         {"tables": {"k": {"by": own, "edges": [0, 1e30], "values": [1]}}, "prompt": "k > 0"},
     ]:
         with pytest.raises(InputError, match="would round it"):
@@ -233,6 +246,22 @@ def test_quotients_that_keep_their_digits_are_taken(snapshot):
     assert values_of(snapshot, "time / 1 s - 1e9") == (TIMES / 1e9 - 1e9).tolist()
 
 
+def test_a_quotient_of_a_time_is_held_against_small_values(snapshot):
+    drift, days = "(time / 1 d - 19000) / 1000", (EPOCH / 86_400e9 - 19_000) / 1000
+    for cut, passes in [
+        (f"tof / 2 > 5 - {drift}", 5 - days < ROWS / 14),
+        (f"(event - {2**60}) / 2 > 5 - {drift}", 5 - days < ROWS / 2),
+        (f"floor(tof * (1 + {drift})) == 20", np.floor(ROWS / 7 * (1 + days)) == 20),
+        ("time / 1 s < event and seconds / 2 < time and time * 1.0 / 2 < time", ROWS >= 0),
+        ("floor(seconds / module) > 0", ROWS >= 0),
+    ]:
+        assert snapshot.count(prompt=cut) == passes.sum()
+    near = {"mu": {"window": ["prompt - 2 ms", "prompt"], "columns": {"ago": "(prompt.time - time) / 1 us"}}}
+    search = PAIRS | {"near": near, "where": "floor(mu_ago) == 999 and mu_ago > dt / 1 us"}
+    assert snapshot.count(**search) == 199
+    assert snapshot.why([[1, 2**60], [1, 2**60 + 2]], **search)["selected"].to_pylist() == [False, True]
+
+
 @pytest.mark.parametrize(
     ("by", "later"),
     [
@@ -257,6 +286,13 @@ def test_a_table_of_bins_keeps_every_digit_of_its_edges(snapshot):
         assert (bins["x_low"][1:], bins["x_high"]) == (edges, [*edges, most])
     with pytest.raises(InputError, match="would round the edges"):
         snapshot.histogram_table({"of": "prompt.event", "edges": [0.5, 2**60 + 1]})
+
+
+def test_a_sweep_keeps_every_digit_of_its_edges(snapshot):
+    edges = [[EPOCH + 1, EPOCH + 10_001], [2**60, 2**61]]
+    searches = [{"axes": [{"of": "prompt.time", "edges": own}]} for own in edges]
+    lows = snapshot.sweep_table(searches, "histogram")["x_low"].to_pylist()
+    assert lows == [-(2**63), *edges[0], -(2**63), *edges[1]]
 
 
 def test_a_step_compares_fractions_exactly(db):

@@ -402,9 +402,17 @@ class Why : public Output {
       // An event out of scope may lack what the search needs.
       const bool is_in_scope = &stage != &steps_.of_scope;
       if (is_in_scope) request.needs = whole_->needs;
-      if (is_in_scope && stage.search.near.empty())
-        std::erase_if(request.needs->sums,
-                      [](const Expression& sum) { return sum.reads(expr::Source::kNear); });
+      if (is_in_scope && stage.search.near.empty()) {
+        const auto reads_near = [](const Expression& value) { return value.reads(expr::Source::kNear); };
+        const auto term_reads_near = [&](const DigitsNeeded::Term& term) {
+          return reads_near(term.product.value_or(term.operand));
+        };
+        std::erase_if(request.needs->sums, reads_near);
+        std::erase_if(request.needs->digits, [&](const DigitsNeeded& needed) {
+          return std::ranges::any_of(needed.terms, term_reads_near) ||
+                 std::ranges::any_of(needed.against, term_reads_near);
+        });
+      }
       Reader& source = is_in_scope ? with_friends : outer;
       const Trial trial(std::move(request), source.plan().timeline, *whole_, stage, steps_.tests);
       PageLimits endless = outer.limits();

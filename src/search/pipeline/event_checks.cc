@@ -1,6 +1,7 @@
 #include "search/pipeline/event_checks.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <ranges>
 
@@ -26,34 +27,101 @@ Expression may_not_fit(const Field& field) {
                              Expression::of(Op::kLessEqual, {Expression::of(Number::of(high)), value})});
 }
 
-void plan_conversion_check(Plan& plan, const Expression& integer, expr::Conversion conversion) {
-  const Expression rounds =
-      Expression::of(Op::kLess, {Expression::of(Number::of(static_cast<expr::Wide>(expr::kExactInFloat))),
-                                 Expression::of(Op::kAbs, {integer})});
-  if (!expr::can_pass(rounds)) return;
-  expr::Node named = integer.root();
-  named.span = conversion.integer.root().span;
-  conversion.integer = Expression(std::make_shared<expr::Node>(std::move(named)));
-  plan.event_checks.push_back(
-      {.role = plan.roles.size(), .reach = plan.needs.reach, .conversion = std::move(conversion)});
-  plan.roles.emplace_back("digits of " + std::string(integer.text()), rounds, plan);
+Expression is_large(const Expression& value) {
+  return Expression::of(Op::kLess, {Expression::of(Number::of(static_cast<expr::Wide>(expr::kExactInFloat))),
+                                    Expression::of(Op::kAbs, {value})});
 }
 
-void plan_conversion_checks(Plan& plan) {
-  std::set<const expr::Node*> compiled;
-  std::multimap<std::string_view, Expression> checked;  // By their text.
-  for (const Expression& sum : plan.needs.sums) {
-    if (!compiled.insert(&sum.root()).second) continue;
-    for (const expr::Conversion& conversion : std::vector(plan.compile(sum).conversions())) {
-      for (const Expression& integer : as_of_one_event(conversion.integer, plan)) {
-        const auto [first, end] = checked.equal_range(conversion.integer.text());
-        if (std::any_of(first, end, [&](const auto& other) { return is_same(integer, other.second); }))
-          continue;
-        checked.emplace(conversion.integer.text(), integer);
-        plan_conversion_check(plan, integer, conversion);
-      }
+// Plans each check once, however many operators ask for it.
+class ConversionChecks {
+ public:
+  explicit ConversionChecks(Plan& plan) : plan_(plan) {}
+
+  void add(const expr::Conversion& conversion) {
+    for (const Expression& integer : as_of_one_event(conversion.integer, plan_))
+      add(conversion, integer, is_large(integer));
+  }
+
+  void add(const DigitsNeeded& needed) {
+    for (const DigitsNeeded::Term& term : needed.terms) {
+      const std::vector<Expression> cuts = where_large(term);
+      if (cuts.empty()) continue;
+      std::vector<Expression> others;
+      if (needed.against.empty()) others.emplace_back();
+      for (const DigitsNeeded::Term& other : needed.against)
+        if (std::vector own = where_large(other, /*by_its_value=*/!term.product); !own.empty())
+          others.push_back(one_event_shows_both(term.operand, other.operand) ? Expression::any_of(own)
+                                                                             : Expression());
+      if (others.empty()) continue;
+      for (const auto& [integer, cut] : std::views::zip(as_of_one_event(term.operand, plan_), cuts))
+        add({term.operand, needed.use}, integer, Expression::all_of({cut, Expression::any_of(others)}));
     }
   }
+
+ private:
+  // False for columns of two events, which may each be large only in events of their own kind.
+  static bool one_event_shows_both(const Expression& a, const Expression& b) {
+    const std::vector<expr::Input> inputs = Expression::of(Op::kAdd, {a, b}).inputs();
+    return std::ranges::contains(inputs, "time", &expr::Input::name) ||
+           std::ranges::all_of(inputs, [&](const expr::Input& each) {
+             return each.source != expr::Source::kNear && each.subject == inputs.front().subject;
+           });
+  }
+
+  // The size of what the operand is multiplied by, or 1 unless that is a constant.
+  static double factor_of(const DigitsNeeded::Term& term) {
+    if (!term.product) return 1;
+    const Expression factor = with_parts_replaced(*term.product, [&](const Expression& part) {
+      const bool is_operand = &part.root() == &term.operand.root();
+      return is_operand ? std::optional(Expression::of(Number::of(1.0))) : std::nullopt;
+    });
+    const double size = factor.inputs().empty() ? std::abs(expr::Program::constant(factor).real) : 1;
+    return std::isfinite(size) ? size : 1;
+  }
+
+  // For each of the operand's `as_of_one_event`, a cut for the events where the term is beyond kExactInFloat,
+  // or, unless `by_its_value`, its operand is. Empty if there can be none, or no integer becomes a float.
+  std::vector<Expression> where_large(const DigitsNeeded::Term& term, bool by_its_value = false) const {
+    const auto is_real = [&](const Expression& value) { return is_float(plan_.compile(value).type()); };
+    if (is_real(term.operand) || (term.product && !is_real(*term.product))) return {};
+    const Expression beside_float = Expression::of(Op::kMax, {term.operand, Expression::of(Number::of(0.0))});
+    if (!term.operand.inputs().empty() && plan_.compile(beside_float).conversions().empty()) return {};
+    // A constant factor may make a small integer large.
+    const double factor = by_its_value ? factor_of(term) : std::max(factor_of(term), 1.0);
+    std::vector<Expression> cuts;
+    for (const Expression& integer : as_of_one_event(term.operand, plan_))
+      cuts.push_back(is_large(
+          factor == 1 ? integer
+                      : Expression::of(Op::kMultiply, {integer, Expression::of(Number::of(factor))})));
+    return expr::can_pass(Expression::any_of(cuts)) ? cuts : std::vector<Expression>();
+  }
+
+  // `integer` is the conversion's, as of one event.
+  void add(expr::Conversion conversion, const Expression& integer, const Expression& rounds) {
+    const auto [first, end] = checked_.equal_range(conversion.integer.text());
+    if (std::any_of(first, end, [&](const auto& other) { return is_same(rounds, other.second); })) return;
+    checked_.emplace(conversion.integer.text(), rounds);
+    if (!expr::can_pass(rounds)) return;
+    expr::Node named = integer.root();
+    named.span = conversion.integer.root().span;
+    conversion.integer = Expression(std::make_shared<expr::Node>(std::move(named)));
+    plan_.event_checks.push_back(
+        {.role = plan_.roles.size(), .reach = plan_.needs.reach, .conversion = std::move(conversion)});
+    plan_.roles.emplace_back("digits of " + std::string(integer.text()), rounds, plan_);
+  }
+
+  Plan& plan_;
+  std::multimap<std::string_view, Expression> checked_;  // By their integer's text.
+};
+
+void plan_conversion_checks(Plan& plan) {
+  ConversionChecks checks(plan);
+  std::set<const expr::Node*> compiled;
+  for (const Expression& sum : plan.needs.sums)
+    if (compiled.insert(&sum.root()).second)
+      for (const expr::Conversion& conversion : std::vector(plan.compile(sum).conversions()))
+        checks.add(conversion);
+  for (const DigitsNeeded& needed : plan.needs.digits) checks.add(needed);
 }
 
 [[noreturn]] void refuse_keys(const expr::Node& lookup, const Tuples& event, const Plan& plan) {

@@ -60,31 +60,52 @@ expr::Expression as_float(const expr::Expression& value, const expr::Span& use) 
   return expr::Expression::of(Op::kMax, {value, expr::Expression::of(expr::Number::of(0.0))}, use);
 }
 
-// Adds what `/` divides in `node`, through sums and constant factors.
-void add_dividends(const expr::Node& node, std::vector<expr::NodePtr>& dividends) {
-  const auto is_number = [](const expr::NodePtr& operand) { return operand->op == Op::kNumber; };
-  if (node.op == Op::kDivide && !is_number(node.operands[0])) dividends.push_back(node.operands[0]);
-  const bool scales = (node.op == Op::kDivide && is_number(node.operands[1])) ||
-                      (node.op == Op::kMultiply && std::ranges::any_of(node.operands, is_number));
-  if (scales || node.op == Op::kAdd || node.op == Op::kSubtract || node.op == Op::kNegate)
-    for (const expr::NodePtr& operand : node.operands) add_dividends(*operand, dividends);
+using Terms = std::vector<DigitsNeeded::Term>;
+
+// Adds the quotients and products that the value of `node` is made of. The value passes through sums,
+// choices, constant factors and a near's columns.
+void add_terms(const expr::NodePtr& node, const SearchSpec& search, Terms& terms) {
+  using enum Op;
+  const std::span operands(node->operands);
+  if (node->op == kInput && node->input.source == expr::Source::kNear) {
+    for (const NearSpec& near : search.near)
+      for (const auto* values : {&near.outputs, &near.sums})
+        for (const NamedValue& each : *values)
+          if (each.name == node->input.name) add_terms(each.value.shared_root(), search, terms);
+  } else if (node->op == kDivide || node->op == kMultiply) {
+    for (size_t side = 0; side < (node->op == kDivide ? 1 : 2); ++side) {
+      const expr::Expression own(operands[side]), factor(operands[1 - side]);
+      const bool accepts_rounding = node->op == kMultiply && factor.root().op == kNumber &&
+                                    !factor.root().number.integer && factor.root().number.real == 1;
+      if (!own.inputs().empty() && !accepts_rounding) terms.push_back({own, expr::Expression(node)});
+      if (factor.root().is_condition() || factor.inputs().empty()) add_terms(operands[side], search, terms);
+    }
+  } else if (std::ranges::contains(std::array{kAdd, kSubtract, kNegate, kAbs, kMin, kMax, kWhere},
+                                   node->op)) {
+    for (const expr::NodePtr& operand : operands.subspan(node->op == kWhere ? 1 : 0))
+      add_terms(operand, search, terms);
+  }
 }
 
-// A quotient is a float, and lacks the last digits of a large dividend. These are the dividends whose last
-// digits `node` needs: it takes a quotient's whole part or remainder, or holds two quotients against each
-// other.
-std::vector<expr::NodePtr> dividends_needed_whole(const expr::Node& node) {
+// Last digits are needed for a whole part or a remainder, and to hold two large values against each other.
+void add_digits_needed(const expr::Node& node, const SearchSpec& search, std::vector<DigitsNeeded>& digits) {
   using enum Op;
-  std::vector<expr::NodePtr> dividends;
   const bool parts = std::ranges::contains(std::array{kFloor, kInt, kModulo, kFloorDivide}, node.op);
-  if (parts ||
-      std::ranges::contains(std::array{kAdd, kSubtract, kLess, kLessEqual, kEqual, kNotEqual}, node.op))
-    add_dividends(*node.operands[0], dividends);
-  const size_t of_left = dividends.size();
-  if (parts || of_left == 0) return dividends;
-  add_dividends(*node.operands[1], dividends);
-  if (dividends.size() == of_left) dividends.clear();
-  return dividends;
+  const bool compares = std::ranges::contains(std::array{kLess, kLessEqual, kEqual, kNotEqual}, node.op);
+  if (!parts && !compares && node.op != kAdd && node.op != kSubtract) return;
+  std::array<Terms, 2> sides;
+  add_terms(node.operands[0], search, sides[0]);
+  if (parts) {
+    if (!sides[0].empty()) digits.push_back({node.span, std::move(sides[0]), {}});
+    return;
+  }
+  add_terms(node.operands[1], search, sides[1]);
+  // In a sum, an integer beside a float is a Conversion already.
+  for (const size_t side : {0, 1})
+    if (compares && !sides[1 - side].empty())
+      digits.push_back({node.span, {{expr::Expression(node.operands[side]), std::nullopt}}, sides[1 - side]});
+  if (!sides[0].empty() && !sides[1].empty())
+    digits.push_back({node.span, std::move(sides[1]), std::move(sides[0])});
 }
 
 // Goes through each node once, however many expressions share it.
@@ -96,16 +117,15 @@ class Walk {
   explicit Walk(Needs& needs) : needs_(needs) {}
 
   // Expressions go in the order of `whose`, and those that are not `evaluated` last.
-  void add(const expr::NodePtr& node, Whose whose, bool evaluated = true, bool in_sum = false) {
+  void add(const SearchSpec& search, const expr::NodePtr& node, Whose whose, bool evaluated = true,
+           bool in_sum = false) {
     if (!seen_.insert(node.get()).second) return;
     if (evaluated && !in_sum && expr::needs_every_digit(node->op)) {
       needs_.sums.emplace_back(node);
       in_sum = true;
     }
-    for (const expr::NodePtr& dividend : dividends_needed_whole(*node))
-      if (evaluated && dividends_.insert(dividend.get()).second)
-        needs_.sums.push_back(as_float(expr::Expression(dividend), node->span));
-    for (const expr::NodePtr& operand : node->operands) add(operand, whose, evaluated, in_sum);
+    if (evaluated) add_digits_needed(*node, search, needs_.digits);
+    for (const expr::NodePtr& operand : node->operands) add(search, operand, whose, evaluated, in_sum);
     if (node->op != Op::kInput) return;
     for (const expr::Input& input : node->input.supplied()) {
       if (input.source != expr::Source::kColumn) continue;
@@ -120,7 +140,6 @@ class Walk {
  private:
   Needs& needs_;
   std::unordered_set<const expr::Node*> seen_;
-  std::unordered_set<const expr::Node*> dividends_;
 };
 
 // What the search works out for events that need be no members.
@@ -192,13 +211,13 @@ Needs needs_of(const SearchRequest& request, std::span<const SearchSpec> searche
   Needs needs{.table_reaches = std::vector<Offsets>(searches.front().tables.size())};
   Walk walk(needs);
   const std::vector around(std::from_range, searches | std::views::transform(around_the_pair));
-  for (const expr::Expression& each : around | std::views::join)
-    walk.add(each.shared_root(), Walk::kAnyEvent);
+  for (const auto& [search, of_others] : std::views::zip(searches, around))
+    for (const expr::Expression& each : of_others) walk.add(search, each.shared_root(), Walk::kAnyEvent);
   for (const auto& [search, of_others] : std::views::zip(searches, around)) {
     const Offsets reach = reach_of(request, search);
     needs.reach = hull(needs.reach, reach);
     std::vector<expr::Expression> used = of_the_pair(request, search);
-    for (const expr::Expression& each : used) walk.add(each.shared_root(), Walk::kMember);
+    for (const expr::Expression& each : used) walk.add(search, each.shared_root(), Walk::kMember);
     used.append_range(of_others);
     for (auto [value, own] : std::views::zip(search.tables, needs.table_reaches))
       if (std::ranges::any_of(used, [&](const expr::Expression& each) {
@@ -208,16 +227,17 @@ Needs needs_of(const SearchRequest& request, std::span<const SearchSpec> searche
     if (search.quality)
       for (const Quality::Column& column : search.quality->columns) needs.columns_around.insert(column.name);
   }
-  if (request.by) walk.add(request.by->shared_root(), Walk::kPrompt);
+  if (request.by) walk.add(searches.front(), request.by->shared_root(), Walk::kPrompt);
   for (const SearchSpec& search : searches) {
-    walk.add(search.prompt.shared_root(), Walk::kPrompt);
+    walk.add(search, search.prompt.shared_root(), Walk::kPrompt);
     if (request.output == SearchOutput::kRows)
-      for (const NamedValue& defined : search.defined) walk.add(defined.value.shared_root(), Walk::kPrompt);
+      for (const NamedValue& defined : search.defined)
+        walk.add(search, defined.value.shared_root(), Walk::kPrompt);
   }
   for (const SearchSpec& search : searches)
     for (const expr::Expression& table : search.tables)
-      walk.add(table.shared_root(), Walk::kPrompt, /*evaluated=*/false);
-  walk.add(request.probes.volume.shared_root(), Walk::kPrompt, /*evaluated=*/false);
+      walk.add(search, table.shared_root(), Walk::kPrompt, /*evaluated=*/false);
+  walk.add(searches.front(), request.probes.volume.shared_root(), Walk::kPrompt, /*evaluated=*/false);
   needs.columns_beyond.insert_range(needs.columns_around);
   return needs;
 }

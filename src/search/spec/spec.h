@@ -214,6 +214,17 @@ struct PerSpec {
   std::vector<Interval> intervals;
 };
 
+// An operator that needs the last digits of a quotient or a product, which a float lacks if it is large.
+struct DigitsNeeded {
+  struct Term {
+    expr::Expression operand;                 // It matters only if it is an integer.
+    std::optional<expr::Expression> product;  // Or quotient, of `operand`. It matters only if it is a float.
+  };
+  expr::Span use;
+  std::vector<Term> terms;
+  std::vector<Term> against;  // If there are any, the digits are needed only where one of these is large too.
+};
+
 // What a search asks of the events around its prompts, whatever its cuts pass.
 struct Needs {
   Offsets reach;                       // From a prompt, to any event that bears on its pairs.
@@ -222,6 +233,7 @@ struct Needs {
   std::set<std::string> columns_beyond;  // Those that it reads of any event but a prompt.
   std::set<std::string> columns_around;  // Those that it reads of any event but a member.
   std::vector<expr::Expression> sums;    // Their outermost parts whose operator needs every digit.
+  std::vector<DigitsNeeded> digits;
 };
 
 struct SearchRequest {
