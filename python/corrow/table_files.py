@@ -388,6 +388,12 @@ def _refuse_unstated(file: _File, layout: _Layout, given: Any) -> None:
             ways[f"state the unit of `{low}` and `{high}` in their headings, in brackets"] = doubt
         if axis == "time" and (clock := own.clock or file.remarks.clock):
             ways[f"save `{low}` and `{high}` in Unix time"] = f"it has {clock[:200]!r}"
+    for name in (*layout.bins.get("time", ()), layout.values):
+        stated = file.stated[name]
+        zone = Remarks(stated.remark).zone or file.remarks.zone * stated.is_date
+        if zone and not stated.has_zone:
+            way = "save its dates in UTC or with their offsets, and take that remark out"
+            ways[way] = f"it has {zone[:200]!r}"
     stated, unit = file.stated[layout.values], measure_of(str(given))
     if stated.may_be_a_label or not measure_of(stated.unit):
         own = Remarks.of_column(re.sub("(?i)^.$|_min$", "", file.headings()[layout.values]), stated.unit)

@@ -17,6 +17,7 @@ import uproot
 from corrow import quality
 
 from tests.client.samples import T0
+from tests.client.test_comment_units import table_in
 from tests.client.test_sources import read
 
 EVENTS = {"time": T0 + np.arange(4), "energy": np.arange(1.0, 5), "x": np.arange(1.0, 5)}
@@ -217,3 +218,107 @@ def test_so_does_a_quality_that_ends_in_a_number(tmp_path):
     (path := tmp_path / "quality.toml").write_text("longest_gap = 2000")
     with pytest.warns(match="cut short"):
         quality.prepared(path)
+
+
+def two_runs(path, tables, headers):
+    with h5py.File(path := path / "runs.h5", "w") as file:
+        for name in tables:
+            file[name] = ROWS
+        for day, (name, unit) in enumerate(zip(headers, ["MeV", "keV"], strict=True), 1):
+            file.create_group(name).attrs.update(start_time=f"2026-01-0{day}", energy_unit=unit)
+    return f"{path}:{tables[0]}"
+
+
+def test_another_runs_header_says_nothing(tmp_path):
+    events = two_runs(tmp_path, ["a/events", "b/events"], ["a/header", "b/header"])
+    with pytest.raises(corrow.InputError, match="time = 1767225600 s"):
+        read(events, "time = time * 1 ns")
+    assert len(read(events, "time = 1767225600 s + time * 1 ns")) == 4
+    with pytest.raises(corrow.InputError, match="2026-01-01"):
+        read(events, "time = 1767312000 s + time * 1 ns")
+
+
+def test_of_headers_that_could_be_any_runs_neither_is_advised(tmp_path):
+    events = two_runs(tmp_path, ["events_a", "events_b"], ["header_a", "header_b"])
+    with pytest.raises(corrow.InputError, match="1 UNIT"):
+        read(events)
+    with pytest.raises(corrow.InputError, match="UNIX_SECONDS"):
+        read(events, "time = time * 1 ns", standard_units=True)
+    assert len(read(events, "time = 1767225600 s + time * 1 ns", standard_units=True)) == 4
+
+
+def test_a_text_beside_another_tree_is_not_this_ones_unit(tmp_path):
+    with uproot.recreate(path := tmp_path / "events.root") as file:
+        file["reco/t"], file["sim/t"], file["sim/energy_unit"] = EVENTS, EVENTS, "keV"
+    assert len(read(f"{path}:reco/t")) == 4
+    with pytest.raises(corrow.InputError, match="keV"):
+        read(f"{path}:sim/t", standard_units=True)
+
+
+def commented(path, comment, step="time = t * 1 s"):
+    (path := path / "events.csv").write_text(f"# {comment}\nt,energy\n1136073600,1\n")
+    return read(path, step)
+
+
+@pytest.mark.parametrize(
+    ("comment", "advice"),
+    [
+        ("reference_time = 1990-01-01", "631152000 s"),
+        ("t0: 2026-01-01", "1767225600 s"),
+        ("t: seconds after 1990-01-01", "631152000 s"),
+        ("t is relative to 1990-01-01", "631152000 s"),
+        ("seconds since midnight on 1 January 1990", "UNIX_SECONDS"),
+        ("seconds since noon on 2026-01-01", "UNIX_SECONDS"),
+        ("seconds since 2026-01-01 08:00:00 +08:00", "1767225600 s"),
+        ("seconds since 2026-01-01 08:00 UTC+8", "1767225600 s"),
+        ("seconds since 2026-01-01 08:00, Beijing time", "UNIX_SECONDS"),
+        ("running since 2025-12-01; seconds since 2026-01-01", "UNIX_SECONDS"),
+    ],
+)
+def test_an_origin_in_a_comment(tmp_path, comment, advice):
+    with pytest.raises(corrow.InputError, match=f"time = {advice}"):
+        commented(tmp_path, comment)
+    origin = advice.replace("UNIX_SECONDS", "1767225600 s")
+    assert len(commented(tmp_path, comment, f"time = {origin} + t * 1 s")) == 1
+
+
+@pytest.mark.parametrize(
+    "comment",
+    [
+        "since Unix epoch 1970",
+        "since the epoch (1970-01-01)",
+        "since 01/01/1970",
+        "since 00:00:00 UTC on 1 January 1970",
+        "since the epoch, written 2026-01-05",
+        "start time: 2026-01-01, with data from 2026-01-01",
+        "t0 = 1700",
+    ],
+)
+def test_a_comment_without_a_foreign_origin(tmp_path, comment):
+    assert len(commented(tmp_path, comment)) == 1
+
+
+def test_a_lookup_table_in_local_time_is_refused(tmp_path):
+    path, rows = tmp_path / "k.csv", "time_low,time_high,k\n2026-01-01T08:00,2026-01-02T08:00,2"
+    with pytest.raises(corrow.InputError, match=r"UTC\+8.*offsets"):
+        table_in(path, f"# times are UTC+8\n{rows}")
+    assert table_in(path, f"# UTC+8\ntime_low,time_high,k\n{T0},{T0 + 1},2")["values"]
+
+
+@pytest.mark.parametrize(("kind", "name"), [("(2,)i4", "q_0"), ([("a", "f4")], "q_a")], ids=str)
+def test_the_advice_on_a_records_fill_works(tmp_path, kind, name):
+    rows = np.ones(4, [("event", "i8"), ("q", kind)])
+    rows["event"] = 5
+    with h5py.File(path := tmp_path / "events.h5", "w") as file:
+        file.create_dataset("events", data=rows, fillvalue=np.ones((), rows.dtype))
+    with pytest.raises(corrow.InputError, match=f"--set '{name} = {name}'"):
+        read(path)
+    assert read(path, f"{name} = {name}")[name].to_pylist() == [1] * 4
+
+
+def test_a_text_with_an_unknown_filter_does_not_block_the_events(tmp_path):
+    with h5py.File(path := tmp_path / "events.h5", "w") as file:
+        file["events"] = ROWS
+        log = file.create_dataset("log", (2,), "S4", chunks=(2,), compression=305, allow_unknown_filter=True)
+        log.id.write_direct_chunk((0,), b"packed")
+    assert len(read(f"{path}:events")) == 4

@@ -15,7 +15,7 @@ from corrow.errors import InputError
 from corrow.sources import hdf5_pandas
 from corrow.sources.faults import reading_column, try_each
 from corrow.sources.hdf5_file import Node, open_root_group, texts_in
-from corrow.sources.metadata import Metadata
+from corrow.sources.metadata import Metadata, is_of_others
 from corrow.sources.remarks import ORIGIN
 from corrow.sources.source import ReadOptions, Source, choose_parts, identifier, rows_per_batch, schema_of
 from corrow.sources.units import Stated
@@ -47,15 +47,16 @@ def open_file(path: Path, part: str, options: ReadOptions) -> list[Source]:
                 if not hdf5_pandas.holds_table(node):
                     raise InputError(f"pandas saved /{where} in its fixed format: {hdf5_pandas.HOW_TO_SAVE}")
                 where = _joined(where, "table")
-            sources.append(_source(partial(open_root_group, path), root, where, options, notes))
+            sources.append(_source(partial(open_root_group, path), root, where, options, notes(where)))
         return [replace(source, name=f"{path}:{source.name}") for source in sources]
 
 
 def open_node(node: Any, options: ReadOptions) -> Source:
     """A group or a table that h5py has open."""
     root = Node(node.file["/"])
-    notes = _groups_of_notes(dict([("", root), *_walk(root, "", [])]), [node.name.strip("/")])
-    return _source(lambda: nullcontext(root), root, node.name.strip("/"), options, notes)
+    where = node.name.strip("/")
+    notes = _groups_of_notes(dict([("", root), *_walk(root, "", [])]), [where])
+    return _source(lambda: nullcontext(root), root, where, options, notes(where))
 
 
 def _joined(group: str, name: str) -> str:
@@ -149,7 +150,7 @@ def _source(
                         arrays[name] = read(name)
                 yield pa.record_batch(arrays)
 
-    metadata = _metadata(root, where, [*samples] if layout is _Group else [], notes)
+    metadata = _metadata(root, where, [*samples], notes)
     said = metadata.stated()
     for name, own in stated.items():
         other = said.get(identifier(name), Stated())
@@ -159,8 +160,8 @@ def _source(
     )
 
 
-def _groups_of_notes(contents: Contents, parts: list[str]) -> list[str]:
-    """All groups but those of other events, which have an array of a name that these parts have."""
+def _groups_of_notes(contents: Contents, parts: list[str]) -> Callable[[str], list[str]]:
+    """For each part, all groups but those of other events, which have an array of a name that a part has."""
     arrays = [path for path, node in contents.items() if node and node.rows is not None and not node.is_text]
     chosen = set(parts)
     names = {path.rpartition("/")[2] for path in arrays if not chosen.isdisjoint(["", *_above(path), path])}
@@ -170,14 +171,17 @@ def _groups_of_notes(contents: Contents, parts: list[str]) -> list[str]:
     groups = (
         path for path, node in contents.items() if node and node.is_group and not hdf5_pandas.is_frame(node)
     )
-    return [path for path in groups if path not in of_events]
+    notes = [path for path in groups if path not in of_events]
+    return lambda where: [path for path in notes if not is_of_others(path, where, of_events)]
 
 
-def _metadata(root: Node, where: str, arrays: list[str], notes: list[str]) -> Metadata:
-    """The attributes and texts of these arrays, their table, the groups above and the groups of notes."""
+def _metadata(root: Node, where: str, columns: list[str], notes: list[str]) -> Metadata:
+    """The attributes and texts of these columns, their table, the groups above and the groups of notes."""
+    arrays = columns if _find(root, where).is_group else []
     metadata, own = Metadata(), {_joined(where, name) for name in arrays}
     holders = ["", *_above(where), where, *(each for name in own for each in _above(name))]
-    for path in reversed([*dict.fromkeys([*notes, *holders]), *sorted(own)]):
+
+    def entries(path: str) -> Iterator[tuple[str, str | bytes]]:
         node = _find(root, path)
         # Within a group of columns, an array of texts is a column.
         has_columns = bool(arrays) and path in holders and len(path) >= len(where)
@@ -187,10 +191,16 @@ def _metadata(root: Node, where: str, arrays: list[str], notes: list[str]) -> Me
                 continue
             if name.endswith(_ASTROPY) and _joined(path, name) != where + _ASTROPY:
                 continue
+            yield name, value
+
+    for distance, path in enumerate(reversed([*dict.fromkeys(holders), *sorted(own)])):
+        metadata.remarks.distance = distance
+        for name, value in entries(path):
             if path not in own:
                 metadata.add(name, value)
             elif name.lower() not in ("unit", "units"):
                 metadata.add(name, value, column=path)
+    metadata.add_aside((each for path in notes if path not in holders for each in entries(path)), columns)
     return metadata
 
 
@@ -205,8 +215,7 @@ class _Table:
         self.most_rows = _MOST_RAGGED_ROWS if self._table.is_ragged else self.rows
 
     def reader(self, start: int, stop: int) -> Read:
-        meant = {name for name in self.names if identifier(name) in self._fill_is_meant}
-        read = self._table.read_table(self.names, start, stop, meant)
+        read = self._table.read_table(self.names, start, stop, self._fill_is_meant)
 
         def column(name: str) -> pa.Array:
             _refuse_packing(self._table)
@@ -255,7 +264,7 @@ class _Group:
         if node.rows != self.rows:
             raise InputError(f"it has {node.rows:,} rows, and the others {self.rows:,}")
         _refuse_packing(node)
-        return node.read(start, stop, may_hold_fill=identifier(name) in self._fill_is_meant)
+        return node.read(identifier(name), start, stop, self._fill_is_meant)
 
     def stated(self, name: str) -> Stated:
         node = self._dataset(name)

@@ -15,6 +15,7 @@ from corrow.extras import require
 from corrow.sources.faults import try_each
 from corrow.sources.hdf5_holes import require_written
 from corrow.sources.joined import refuse_joined_hdf5
+from corrow.sources.source import identifier
 from corrow.sources.values import from_numpy
 
 h5py = require("h5py", "hdf5")
@@ -87,7 +88,9 @@ class Node:
     def texts_within(self, but_of_length: int | None) -> Iterator[tuple[str, str | bytes]]:
         """The name and value of each dataset in a group that holds only texts."""
         for name in self.names():
-            with suppress(KeyError, RuntimeError):  # A link may lead nowhere.
+            with suppress(
+                KeyError, RuntimeError, OSError
+            ):  # A link may lead nowhere, or a filter be unknown.
                 if isinstance(child := self._node[name], h5py.Dataset) and child.shape is not None:
                     kinds = _members(child.id.get_type()).values() or [child.id.get_type()]
                     is_text = child.size <= _MOST_LINES and all(
@@ -108,15 +111,14 @@ class Node:
             raise InputError(f"it is a view of arrays that differ in their {name}: load each by itself")
         return first
 
-    def read(self, start: int, stop: int, may_hold_fill: bool) -> pa.Array:
-        """An array's rows."""
+    def read(self, column: str, start: int, stop: int, may_hold_fill: Collection[str]) -> pa.Array:
+        """An array's rows. `column` and `may_hold_fill` are names as steps spell them."""
         atom = self.attribute("PSEUDOATOM")
         if atom in ("object", "vlunicode"):
             raise InputError(f"it holds {'pickled Python objects' if atom == 'object' else 'text'}")
         values = self._read(*_layout(self._type), start, stop)
         marked = self._masked(values)
-        if not may_hold_fill:
-            self._refuse_fill(marked, self._type, start)
+        self._refuse_fill(marked, self._type, start, may_hold_fill, column)
         return self._to_arrow(marked, self._type)
 
     def _masked(self, values: NDArray[Any], member: str = "") -> NDArray[Any]:
@@ -137,13 +139,21 @@ class Node:
         whole = [int(mark) for mark in given if float(mark).is_integer()]
         return np.array([mark for mark in whole if limits.min <= mark <= limits.max], dtype)
 
-    def _refuse_fill(self, values: NDArray[Any], kind: Any, start: int, *path: str) -> None:
+    def _refuse_fill(
+        self, values: NDArray[Any], kind: Any, start: int, meant: Collection[str], column: str, *path: str
+    ) -> None:
         """Only whole chunks are known to be unwritten. The default fill, 0, can't be told from data.
 
-        `path` leads to these values through the members of a record.
+        `path` leads to these values through the members of a record. `column` is their name in a step, with
+        `#` for an array's index: one element that is `meant` speaks for all.
         """
+        if column in meant:
+            return
+        column += "_#" * (values.ndim > 1 and "#" not in column)
+        if any(re.fullmatch(column.replace("#", r"\d+"), each) for each in meant):
+            return
         for name, member in _members(kind).items():
-            self._refuse_fill(values[name], member, start, *path, name)
+            self._refuse_fill(values[name], member, start, meant, f"{column}_{identifier(name)}", *path, name)
         number = kind.get_super() if isinstance(kind, h5t.TypeArrayID) else kind
         if values.dtype.kind not in "iuf" or not isinstance(number, h5t.TypeIntegerID | h5t.TypeFloatID):
             return
@@ -151,10 +161,11 @@ class Node:
             fill = _fill_of(dataset, kind.dtype, path)
             is_fill = np.ma.filled(values == fill, False).all(tuple(range(1, values.ndim)))
             if fill.any() and len(rows := np.flatnonzero(is_fill)):
+                first = column.replace("#", "0")
                 raise InputError(
                     f"row {start + rows[0]:,} has the array's fill value, {fill}, as if unwritten. "
                     "If that marks a missing value, name it in the attribute _FillValue; "
-                    "if it is a value like any other, give --set 'NAME = NAME'"
+                    f"if it is a value like any other, give --set '{first} = {first}'"
                 )
 
     def _opened_sources(self) -> list[Any]:
@@ -174,8 +185,7 @@ class Node:
             if name in causes:
                 raise InputError(causes[name])
             marked = self._masked(rows[name], name)
-            if name not in may_hold_fill:
-                self._refuse_fill(marked, members[name], start, name)
+            self._refuse_fill(marked, members[name], start, may_hold_fill, identifier(name), name)
             return self._to_arrow(marked, members[name])
 
         return column

@@ -7,7 +7,7 @@ import json
 import pickletools
 import re
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any
@@ -57,6 +57,16 @@ class Metadata:
         for name, text in _leaves(key, value):
             self.remarks.add_attribute(name, text, is_of_column=bool(column))
 
+    def add_aside(self, entries: Iterable[tuple[str, Any]], columns: Collection[str]) -> None:
+        """Entries from elsewhere in the file. They may be about another table, so all are mere remarks."""
+        aside = Metadata()
+        aside.remarks, self.remarks.distance = self.remarks, None
+        for key, value in entries:
+            aside.add(key, value)
+        for name, origin in aside._origins.items():
+            if name in map(identifier, columns):
+                self.remarks.add_origin(origin)
+
     def stated(self) -> dict[str, Stated]:
         """Units that disagree make one that is unknown."""
         names = {*self._units, *self._origins}
@@ -85,6 +95,15 @@ class Metadata:
                 self._add_schema(value, column, has_names=not _OF_THE_USER.fullmatch(key))
             else:
                 self.add(key, value, column)
+
+
+def is_of_others(folder: str, own: str, of_events: Collection[str]) -> bool:
+    """Whether the nearest folder with events around `folder` is off the path of the table `own`."""
+    while folder and folder not in of_events:
+        folder = folder.rpartition("/")[0]
+    return bool(folder) and not (
+        f"{own}/".startswith(f"{folder}/") or folder.startswith(f"{own}/") or not own
+    )
 
 
 def with_metadata(source: Source) -> Source:

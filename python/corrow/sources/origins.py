@@ -8,8 +8,11 @@ from corrow.errors import InputError
 
 _EPOCH = re.compile(
     r"(?i)[0.]+|((the )?(epoch|(unix|posix)( epoch| time)?)"
-    r"|(0?1(st)?[- ]jan(uary)?[- ]|jan(uary|\.)? 0?1(st)?,? )?1970( 00:00(:00)?)?)( \(?(utc|gmt)\)?)?"
+    r"|(0?1(st)?( of)?[- ]jan(uary)?,?[- ]|jan(uary|\.)? 0?1(st)?,? |(0?1[-/.]){2})?1970( 00:00(:00)?)?)"
+    r"( \(?(utc|gmt)\)?)?"
 )
+# Words before a date that leave it as it is.
+FILLER = "the|unix|posix|gps|epoch|time|midnight|00:00(?::00)?|utc|gmt|on|of|at|is"
 # As UDUNITS writes it, with fields of any width; or without separators.
 _LOOSE_DATES = (
     r"(\d{4})[-/](\d\d?)[-/](\d\d?)(?:[T _]+(\d\d?)(?::(\d\d?)(?::(\d\d?)(\.\d+)?)?)?)?",
@@ -22,6 +25,7 @@ _NUMBER = re.compile(r"([-+]?\d+\.?\d*(?:[eE][-+]?\d\d?)?) *(s|ms|us|ns)?")
 
 def date_of(origin: str) -> int | None:
     """In nanoseconds. None if it is neither a date nor Unix time."""
+    origin = re.sub(rf"(?i)^(?:(?:{FILLER})[ ,:=(]+)+(?=\d|jan)", "", origin)
     if _EPOCH.fullmatch(origin):
         return 0
     if found := next(filter(None, (re.fullmatch(form + _ZONE, origin) for form in _LOOSE_DATES)), None):

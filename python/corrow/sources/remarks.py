@@ -24,10 +24,23 @@ _CLOCK = re.compile(
 # Attributes for what times count from. NeXus has `offset` and `start`.
 ORIGIN = "(?:time_?)?(?:offset|start|origin|epoch)(?:_?time)?|reference_time|time_zero|t0"
 _YEAR = r"(?:1[6-9]|20)\d\d"
-_DATE = rf"{_YEAR}(?:[-/]\d\d?[-/]\d\d?(?:[T ]\d\d?:[\d:.]*\d(?:Z|[-+]\d[\d:]*)?)?)?"
-_SINCE = re.compile(
-    rf"(?i)\b(?:since|epoch|origin)\b[ :=(]*(?:is |at |of )?({_DATE}|(?:[\w.,]+[ /-]){{1,2}}{_YEAR})\b"
+_OFFSET = r"(?: ?(?:Z|UTC|GMT))?(?: ?[-+]\d\d?(?::?\d\d)?(?![-/\d]))?"
+_DAY_OR_MONTH = r"\d\d?(?:st|nd|rd|th)?|of|(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
+_DATE = (
+    rf"{_YEAR}[-/]\d\d?[-/]\d\d?(?:[T ]\d\d?:[\d:.]*\d{_OFFSET})?"
+    rf"|(?:(?:{_DAY_OR_MONTH})[ ,./-]+){{1,3}}{_YEAR}"
 )
+_LEAD = rf"(?:(?:{origins.FILLER}|noon|start|beginning|year|\d\d?:[\d:]+)[ ,:=(]+)*"
+_FROM = "(?:from|after|relative to)"
+_COUNTED = r"(?:[a-z]*sec(?:ond)?s?|[mnuµp]?s|ticks|minutes|hours|days)[)\]]?"
+_SINCE = re.compile(
+    rf"(?i)\b(?:since|epoch|origin|{_COUNTED} {_FROM})\b[ :=(]*"
+    rf"({_LEAD}(?:{_DATE}|{_YEAR})|(?:\w+[ /-]){{1,2}}(?:{_DATE}|{_YEAR}))\b"
+)
+_DATED = re.compile(rf"(?i)\b({_FROM}|{ORIGIN.replace('_', '[_ ]')})[ :=(]+({_LEAD}(?:{_DATE}))\b")
+# Before a recent date, these words tell when the data were taken.
+_OF_A_PERIOD = re.compile(f"(?i){_FROM}|start")
+_LOCAL_DATE = re.compile(rf"{_YEAR}[-/]\d\d?[-/]\d\d?(?:[T ][\d:.]+)?")
 _ZONE = re.compile(
     r"(?i:\b(?:UTC|GMT) ?[-+] ?0?[1-9]|local[ _]?time|time[ _]?zone\W+(?!\W|UTC|GMT|Z\b|None|Etc/UTC|00|$))"
     r"|(?<![A-Za-z])(?:[CE]ES?T|[ECMP][SD]T|[JKIB]ST|A[CEW][SD]T|NZ[SD]T|MSK)(?![A-Za-z])"
@@ -63,7 +76,9 @@ class Remarks:
         self._lock = threading.Lock()
         self.clock = ""  # The first text that names one which counts leap seconds.
         self.zone = ""  # The first text that names a time zone other than UTC.
-        self._origins: dict[str, None] = {}
+        # How many groups lie between the events and the texts now added. None for notes off that path.
+        self.distance: int | None = 0
+        self._origins: dict[tuple[str, int | None], None] = {}
         for text in texts:
             self.add(text)
 
@@ -79,12 +94,37 @@ class Remarks:
 
     @property
     def origin(self) -> str:
-        """What the file's times may count from. It may only note when the run began, unless it is early."""
+        """What the file's times may count from. It may only note when the run began, unless it is early.
+
+        Origins that disagree make one that is no date, so that none of them is advised or demanded.
+        """
         with self._lock:
-            named = [each for each in self._origins if origins.date_of(each) != 0]
-        return next(filter(origins.is_early, named), named[0] if named else "")
+            named = [each for each in self._origins if origins.date_of(each[0]) != 0]
+        early = [each for each in named if origins.is_early(each[0])]
+        nearest = min((distance for _, distance in early or named if distance is not None), default=None)
+        by_date: dict[int | str, str] = {}
+        for text, distance in early or named:
+            if distance in (nearest, None):
+                by_date.setdefault(origins.date_of(text) or text, text)
+        origin = " or ".join(by_date.values())
+        return (
+            f"{origin}, local time" if self.zone and not early and _LOCAL_DATE.fullmatch(origin) else origin
+        )
+
+    def add_origin(self, origin: str) -> None:
+        with self._lock:
+            self._origins[origin, self.distance] = None
 
     def add(self, text: str) -> None:
+        self._add_words(text)
+        self._add_dated(text)
+
+    def _add_dated(self, text: str) -> None:
+        for words, date in _DATED.findall(text):
+            if origins.is_early(date) or not _OF_A_PERIOD.search(words):
+                self.add_origin(date)
+
+    def _add_words(self, text: str) -> None:
         with self._lock:
             for word in _WORD.findall(_GLUED.sub(" ", _PARTED.sub(r"\1", text))):
                 if word in self._mentions or word in ("D", "H"):  # As in `Hall D`.
@@ -98,16 +138,17 @@ class Remarks:
                 self.clock = text
             if not self.zone and _ZONE.search(text):
                 self.zone = text
-            self._origins |= dict.fromkeys(_SINCE.findall(text))
+        for origin in _SINCE.findall(text):
+            self.add_origin(origin)
 
     def add_attribute(self, name: str, value: str, is_of_column: bool = False) -> None:
         origin = Stated.by_unit(value).origin if re.search("(?i)units?$", name) else ""
         if not is_of_column and re.fullmatch(rf"(?i)(.*\.)?({ORIGIN})", name):
             origin = value
         if origin:
-            with self._lock:
-                self._origins[origin] = None
-        self.add(f"{name} = {value}")
+            self.add_origin(origin)
+        self._add_words(f"{name} = {value}")
+        self._add_dated(value)
 
     def units(self, kind: str | None = None) -> list[Mention]:
         """Of that kind, or of any."""

@@ -15,7 +15,7 @@ from corrow.errors import InputError
 from corrow.extras import require
 from corrow.sources.faults import reading_column, reading_together, try_each
 from corrow.sources.joined import refuse_joined_root
-from corrow.sources.metadata import Metadata
+from corrow.sources.metadata import Metadata, is_of_others
 from corrow.sources.rntuple_pages import refuse_late_array, verify_pages
 from corrow.sources.source import ReadOptions, Source, choose_parts, rows_per_batch, schema_of
 from corrow.sources.values import from_awkward
@@ -25,7 +25,7 @@ _FRIENDS = "friend_trees"  # They count as one column, which can only be skipped
 _THREADS = 4  # Reading is mostly decompressing, which needs no lock of Python's.
 _MOST_BYTES_AHEAD = 256 << 20
 _TEXTS = ("TObjString", "TNamed", "TParameter<", "TMacro", "TList", "THashList", "TObjArray", "string")
-Texts = list[tuple[str, str]]
+Texts = list[tuple[str, str, str]]  # The folder, name and content of each.
 
 
 def open_root(path: Path) -> Any:
@@ -39,10 +39,17 @@ def open_file(path: Path, part: str, options: ReadOptions) -> list[Source]:
         found = file.keys(filter_classname=_CLASSES, cycle=False)
         trees = {name: file[name] for name in choose_parts(found, part, "TTree or RNTuple")}
         texts = [*_texts_beside(file)]
+
+        def texts_of(name: str) -> Texts:
+            """Without those of other events, which have a tree of the same name."""
+            twins = (each for each in found if each.rpartition("/")[2] == name.rpartition("/")[2])
+            of_events = {each[:index] for each in twins for index, sign in enumerate(each) if sign == "/"}
+            return [each for each in texts if not is_of_others(each[0], name, of_events)]
+
         return [
-            _ntuple(path, name, tree, options, texts)
+            _ntuple(path, name, tree, options, texts_of(name))
             if hasattr(tree, "cluster_summaries")
-            else _tree(path, name, file, options, texts)
+            else _tree(path, name, file, options, texts_of(name))
             for name, tree in trees.items()
         ]
 
@@ -71,11 +78,11 @@ def _tree(path: Path, tree_name: str, opened: Any, options: ReadOptions, texts: 
 
     titles = (branch.title for branch in branches.values() if not _lists_its_leaves(branch))
     source = Source(f"{path}:{tree_name}", schema_of(samples), rows, batches, unreadable)
-    return _described(source, [tree.title, *titles], texts)
+    return _described(source, tree_name, [tree.title, *titles], texts)
 
 
-def _texts_beside(file: Any) -> Iterator[tuple[str, str]]:
-    """The name and content of each text in the file, also within lists."""
+def _texts_beside(file: Any) -> Iterator[tuple[str, str, str]]:
+    """The folder, name and content of each text in the file, also within lists."""
 
     def texts(name: str, held: Any) -> Iterator[tuple[str, str]]:
         if isinstance(held, str):
@@ -98,15 +105,21 @@ def _texts_beside(file: Any) -> Iterator[tuple[str, str]]:
     for path, kind in file.classnames(cycle=False).items():
         if kind.startswith(_TEXTS):
             with suppress(Exception):  # A list may hold any class, also one that uproot can't read.
-                yield from texts(path.rpartition("/")[2], file[path])
+                folder, _, name = path.rpartition("/")
+                yield from ((folder, *each) for each in texts(name, file[path]))
 
 
-def _described(source: Source, titles: list[str], texts: Texts) -> Source:
+def _described(source: Source, tree_name: str, titles: list[str], texts: Texts) -> Source:
     metadata = Metadata()
     for title in titles:
         metadata.remarks.add(title)
-    for name, text in texts:
-        metadata.add(name, text)
+    aside = []
+    for folder, name, text in texts:
+        if not folder or tree_name.startswith(f"{folder}/"):
+            metadata.add(name, text)
+        else:
+            aside.append((name, text))
+    metadata.add_aside(aside, source.schema.names)
     return replace(source, remarks=metadata.remarks, stated=metadata.stated())
 
 
@@ -184,7 +197,9 @@ def _ntuple(path: Path, ntuple_name: str, ntuple: Any, options: ReadOptions, tex
             yield from cluster.to_batches()
 
     titles = [ntuple.header.ntuple_description, *(each.field_desc for each in ntuple.field_records)]
-    return _described(Source(f"{path}:{ntuple_name}", schema, rows, batches, unreadable), titles, texts)
+    return _described(
+        Source(f"{path}:{ntuple_name}", schema, rows, batches, unreadable), ntuple_name, titles, texts
+    )
 
 
 def _fields(ntuple: Any, names: list[str], start: int, stop: int) -> pa.Table:
