@@ -96,7 +96,7 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Files
 
-[units-that-readers-hid](units-that-readers-hid.md), [origins-and-zones-passed-over](origins-and-zones-passed-over.md), [fill-of-a-table](fill-of-a-table.md), [cut-after-a-separator](cut-after-a-separator.md), [pairs-across-a-leap-second](pairs-across-a-leap-second.md)
+[units-that-readers-hid](units-that-readers-hid.md), [origins-and-zones-passed-over](origins-and-zones-passed-over.md), [fill-of-a-table](fill-of-a-table.md), [cut-after-a-separator](cut-after-a-separator.md), [pairs-across-a-leap-second](pairs-across-a-leap-second.md), [testers-finds-in-files](testers-finds-in-files.md)
 
 ### Raw files in place
 
