@@ -25,7 +25,7 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Live time: tables and cuts
 
-[table-shuts-out-a-module](table-shuts-out-a-module.md)
+[table-shuts-out-a-module](table-shuts-out-a-module.md), [same-part-in-other-words](same-part-in-other-words.md), [odd-cells-that-escaped](odd-cells-that-escaped.md), [calibration-run-makes-outages](calibration-run-makes-outages.md)
 
 - [A count covered more time than its live time](b03-count-beyond-live-time.md)
 - [A table's fallback doubled a rate](b14-fallback-for-table.md)

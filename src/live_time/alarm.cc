@@ -4,6 +4,7 @@
 #include "expr/lookup.h"
 #include "expr/suggest.h"
 #include "search/spec/implication.h"
+#include "search/spec/table_values.h"
 
 namespace corrow {
 namespace {
@@ -77,11 +78,15 @@ PartTimes times_unneeded(const Plan& plan, const Detector& detector, const PairP
   return unneeded;
 }
 
+bool has_odd_cells(const expr::Expression& lookup) {
+  return lookup.root().table->has_nan || lookup.root().table->range.low <= 0;
+}
+
 // A column that is a key of the table and no part, if the table also changes with the run or the time, and
 // has a cell that is NaN, 0 or negative. Such a cell may shut out the events of just one value of the column.
 std::optional<std::string> key_beside_parts(const expr::Expression& lookup, const Detector& detector) {
   const expr::Lookup& table = *lookup.root().table;
-  if (!has_settings(lookup) || (!table.has_nan && table.range.low > 0)) return std::nullopt;
+  if (!has_settings(lookup) || !has_odd_cells(lookup)) return std::nullopt;
   for (const expr::NodePtr& key : lookup.root().operands | std::views::take(table.keys.size())) {
     for (const expr::Input& input : expr::Expression(key).inputs())
       if (input.name != "run" && input.name != "time" && !std::ranges::contains(detector.names, input.name))
@@ -268,9 +273,16 @@ void require_events_in_odd_cells(const Plan& plan, const Detector& detector, con
     if (!need.table || (!need.member && is_excused(need, plan.search()))) continue;
     const TimeSet odd_somewhere = times_open(plan, need.odd_cell, times);
     if (odd_somewhere.empty()) continue;
+    const Expression lookup = lookups_in(*need.table).front();
+    const std::string name = expr::quote(lookup.root().table->name);
     const Expression positive =
-        Expression::of(expr::Op::kLess, {Expression::of(expr::Number::of(0.0)), *need.table});
-    const std::optional<std::string> other_key = key_beside_parts(*need.table, detector);
+        need.odd_cell.root().op == expr::Op::kIsNan && lookup.root().table->range.low <= 0
+            ? need.odd_cell.negated()
+            : Expression::of(expr::Op::kLess, {Expression::of(expr::Number::of(0.0)), *need.table});
+    const bool is_measured = std::ranges::any_of(need.table->inputs(), [&](const expr::Input& input) {
+      return !is_run_or_time(input) && !detector.has(input.name);
+    });
+    const std::optional<std::string> other_key = key_beside_parts(lookup, detector);
     std::optional<PartTimes> unneeded;
     std::vector<Silence> doubts;
     for (const auto [part, is_allowed] : std::views::enumerate(detector.allows(need.cut))) {
@@ -286,12 +298,17 @@ void require_events_in_odd_cells(const Plan& plan, const Detector& detector, con
              "column's "
              "values in `quality.parts`, so that each has its own live time. If all were live, add the lines "
              "below to `quality`, with [[quiet]] for [[off]].\n{}",
-             expr::quote(need.table->root().table->name), expr::quote(*other_key),
-             detector.text_of(detector.labels[part]), when(mixed.front(), *plan.timeline),
+             name, expr::quote(*other_key), detector.text_of(detector.labels[part]),
+             when(mixed.front(), *plan.timeline),
              as_off(detector, few_that_cover(std::vector(std::from_range,
                                                          mixed | std::views::transform([&](Interval each) {
                                                            return Silence{part, each};
                                                          })))));
+      if (!is_measured && has_odd_cells(lookup) && !mixed.empty())
+        fail(Fault::kInput,
+             "live time: the table {} is NaN, 0 or negative at times that are too many to follow. Ask for "
+             "a shorter time, or give the table edges in `time` itself.",
+             name);
       own = times_without(own, mixed);
       // A part in which such an event can never pass is as one that a cut leaves out.
       if (own.empty() ||
@@ -321,9 +338,9 @@ void require_events_in_odd_cells(const Plan& plan, const Detector& detector, con
         "live time: the table {} is NaN, 0 or negative in {} {}, and no event shows that {} can pass then.{} "
         "If that time is to be left out, add the lines below to `quality`. If it was live, add them with "
         "[[quiet]] for [[off]].\n{}",
-        expr::quote(need.table->root().table->name),
-        detector.text_of(detector.labels[doubts[0].part.value()]), when(doubts[0].times, *plan.timeline),
-        expr::quote(need.name), or_named, as_off(detector, few_that_cover(doubts)));
+        name, detector.text_of(detector.labels[doubts[0].part.value()]),
+        when(doubts[0].times, *plan.timeline), expr::quote(need.name), or_named,
+        as_off(detector, few_that_cover(doubts)));
   }
 }
 

@@ -18,6 +18,7 @@
 #include "search/spec/names.h"
 #include "search/spec/scope.h"
 #include "search/spec/shifts.h"
+#include "search/spec/table_values.h"
 #include "search/sweep/families.h"
 
 namespace corrow {
@@ -148,7 +149,7 @@ void note_sign_of_energies(Json& request, const Ask& ask) {
   if (!SpecEntry(request, "")["search"]["tables"].given()) return;
   try {
     if (std::ranges::none_of(events_watched(parse_search_request(request).search), [](const Watch& each) {
-          return each.table && each.table->root().table->range.low < 0;
+          return each.table && lookups_in(*each.table).front().root().table->range.low < 0;
         }))
       return;
     const Json count{{"output", "count"},
@@ -327,7 +328,8 @@ class Inquiry {
     for (const LookSpec& veto : plan.search().vetoes) {
       for (const expr::Input& input : veto.where.inputs()) {
         if (!probes_lack(input) || !is_users_column(input) ||
-            std::ranges::contains(pairs.fixed_inputs(), input) || !holds_equal(plan.search(), input.name) ||
+            std::ranges::contains(pairs.fixed_inputs(), input) ||
+            !holds_equal(plan.search(), *detector_->quality, input.name) ||
             plan.compile(expression_of(input)).type() == Type::kFloat64)
           continue;
         CensusSpec spec{{{.parts = detector_.value().names}}};

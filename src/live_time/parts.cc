@@ -4,7 +4,9 @@
 #include <ranges>
 
 #include "expr/analysis.h"
+#include "expr/lookup.h"
 #include "expr/suggest.h"
+#include "search/spec/implication.h"
 #include "search/spec/table_values.h"
 
 namespace corrow {
@@ -50,20 +52,44 @@ Expression watched_of(const Expression& cut, expr::Subject subject) {
   return Expression::all_of(all);
 }
 
-// The look-ups by which the tests that `keep` picks scale or limit what is measured. To a term of a sum, 0 or
-// a negative number is like any other.
-std::vector<Expression> scales_in(const Expression& cut, const std::function<bool(const Expression&)>& keep) {
-  std::vector tests = tests_in(cut);
-  std::erase_if(tests, [&](const Expression& test) {
-    return std::ranges::all_of(test.inputs(), is_run_or_time) || !keep(test);
-  });
-  std::set<const expr::Node*> terms;
-  return lookups_in(with_parts_replaced(Expression::all_of(tests), [&](const Expression& part) {
-    const expr::Node& node = part.root();
-    if (node.op == expr::Op::kAdd || node.op == expr::Op::kSubtract)
-      terms.insert({node.operands[0].get(), node.operands[1].get()});
-    return node.table && terms.erase(&node) > 0 ? std::optional(Expression()) : std::nullopt;
-  }));
+// A value that tables give, and how a test uses it.
+struct Scale {
+  enum Use { kFactor, kLimit, kTerm };
+  Expression value;  // A look-up, or a factor that is a sum of look-ups and numbers.
+  Use use;
+};
+
+bool is_sum(const expr::Node& node) { return node.op == expr::Op::kAdd || node.op == expr::Op::kSubtract; }
+
+bool has_only_tables(const expr::Node& node) {
+  return node.op == expr::Op::kLookup ||
+         (node.op != expr::Op::kInput && std::ranges::all_of(node.operands, [](const expr::NodePtr& each) {
+            return has_only_tables(*each);
+          }));
+}
+
+// Those by which the tests that `keep` picks scale, limit or shift what is measured.
+std::vector<Scale> scales_in(const Expression& cut, const std::function<bool(const Expression&)>& keep) {
+  using enum expr::Op;
+  std::vector<Scale> scales;
+  std::set<std::pair<expr::NodePtr, Scale::Use>> seen;
+  const auto visit = [&](this const auto& self, const expr::NodePtr& node, Scale::Use use) -> void {
+    if (!expr::has_lookup(*node) || !seen.emplace(node, use).second) return;
+    if (node->op == kLookup || (use == Scale::kFactor && is_sum(*node) && has_only_tables(*node))) {
+      const Expression value(node);
+      const auto is_known = [&](const Scale& each) { return each.use == use && is_same(each.value, value); };
+      if (std::ranges::none_of(scales, is_known)) scales.push_back({value, use});
+      return;
+    }
+    const bool compares = node->op >= kLess && node->op <= kLessOrGreater;
+    for (const expr::NodePtr& operand : node->operands)
+      self(operand, is_sum(*node) ? Scale::kTerm : compares ? Scale::kLimit : Scale::kFactor);
+  };
+  for (const Expression& test : tests_in(cut)) {
+    if (!std::ranges::all_of(test.inputs(), is_run_or_time) && keep(test))
+      visit(std::make_shared<const expr::Node>(test.root()), Scale::kFactor);
+  }
+  return scales;
 }
 
 }  // namespace
@@ -129,14 +155,18 @@ std::vector<Watch> events_watched(const SearchSpec& search) {
     };
     // No one event shows that a test on several can pass.
     for (const bool is_shown : {true, false}) {
-      for (const Expression& lookup : scales_in(need.member ? cut : need.cut, [&](const Expression& test) {
+      for (const auto& [lookup, use] : scales_in(need.member ? cut : need.cut, [&](const Expression& test) {
              return is_own(test) == is_shown;
            })) {
         if (!is_own(lookup) || !lookup.uses(own)) continue;
         const Expression table = lookup.with_subject(own, kEvent);
-        for (const Expression& odd :
-             {Expression::of(expr::Op::kIsNan, {table}), Expression::of(expr::Op::kEqual, {table, zero}),
-              Expression::of(expr::Op::kLess, {table, zero})})
+        std::vector odds{Expression::of(expr::Op::kIsNan, {table})};
+        // To a term of a sum, 0 or a negative number is like any other, and so it is to a limit on several
+        // events.
+        if (use == Scale::kFactor || (use == Scale::kLimit && is_shown))
+          odds.append_range(std::array{Expression::of(expr::Op::kEqual, {table, zero}),
+                                       Expression::of(expr::Op::kLess, {table, zero})});
+        for (const Expression& odd : odds)
           all.push_back({need, is_shown ? Expression::all_of({need.watched, odd}) : Expression::any_of({}),
                          table, odd});
       }
@@ -158,7 +188,7 @@ PairParts::PairParts(const Detector& detector, const Plan& plan)
   }
   for (const std::string& name : split) {
     fixed_inputs_.push_back(Input::column(name, kPrompt));
-    if (holds_equal(search_, name))
+    if (holds_equal(search_, *detector.quality, name))
       fixed_inputs_.append_range(std::array{Input::column(name, kDelayed), Input::column(name, kMember)});
   }
 }

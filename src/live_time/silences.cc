@@ -13,6 +13,7 @@ constexpr size_t kMostGaps = 1 << 22;
 
 // The longest gaps may be the outages themselves, so this many say nothing of the usual one.
 constexpr uint64_t kOddGaps = 10;
+constexpr uint64_t kEventsForMean = 200;
 
 // An outage must not count in the mean gap by which it is judged. This is at least the part of `on` that lies
 // in the longest silence.
@@ -79,6 +80,9 @@ class CensusReader {
         for (const auto& [start, end] : std::exchange(presence.listed, {}))
           heard.within_runs.push_back({start - 1, end});
         if (std::cmp_greater(presence.longest, ignored_)) heard.longest.emplace_back(run_, presence.longest);
+        if (presence.count >= kEventsForMean)
+          heard.slowest_mean_gap =
+              std::max(heard.slowest_mean_gap, mean_gap(presence, {{presence.first, presence.last + 1}}));
         heard.all.append(presence);
       }
       require_few_parts(hearing.size(), column);
@@ -190,7 +194,8 @@ std::vector<Nanos> gap_limits(const Detector& detector, Hearing& parts, const Ti
   std::vector<Nanos> limits(detector.labels.size(), longest_gap);
   for (auto [limit, label] : std::views::zip(limits, detector.labels)) {
     if (limits.size() == 1 || parts[label].all.count == 0) continue;
-    const double least = std::max(mean_gaps, kMeanGaps) * std::max(mean_gap(parts[label].all, recorded), 1.0);
+    const double least = std::max(mean_gaps, kMeanGaps) *
+                         std::max({mean_gap(parts[label].all, recorded), parts[label].slowest_mean_gap, 1.0});
     while (static_cast<double>(limit) >= 2 * least) limit /= 2;
   }
   return limits;

@@ -173,7 +173,7 @@ def test_nodes_that_ran_through_a_declaration_forget_the_commits_that_were_lost(
         voter = db.through(0)
         voter.action("declare_lost", nodes=[3, 4])
 
-        eventually(lambda: probes.has_agreed(voter, may_doubt=lambda doubt: True))
+        eventually(lambda: probes.has_agreed(voter, may_doubt=lambda doubt: "{3, 4} have disks" in doubt))
         voter.load(events(2))
         assert set(db.through(5).snapshot().runs) == {1, 2}
         assert set(db.through(5).users()) == {"admin"}
@@ -223,7 +223,8 @@ def test_two_machines_that_never_return_must_be_declared_lost(make_cluster):
     with cluster.connect() as db:
         eventually(lambda: probes.has_agreed(db, may_doubt=lambda doubt: "{5, 6} have disks" in doubt))
         db.load(events(1))
-        assert not db.status()["restore"]["users"]
+        left = db.status()["restore"]
+        assert not (left["users"] or left["doubts"] or left["recovery"])
     assert any("recovered what the disks hold" in node.log.read_text() for node in cluster.nodes)
 
     cluster.start()  # They were not lost after all.

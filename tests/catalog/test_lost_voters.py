@@ -34,7 +34,7 @@ def lose_two(make_cluster, take_away):
     probes.command(cluster, "declare-lost", 3, 4)
     probes.commit(cluster, "after")
     with cluster.connect() as db:
-        eventually(lambda: agree_to_doubts(db))
+        eventually(lambda: probes.has_agreed(db, lambda doubt: "{3, 4} have disks" in doubt))
         db.load(events(1)).tag("paper")
     return cluster
 

@@ -185,3 +185,68 @@ def test_a_table_shuts_out_no_module_unnoticed(db, cell):
         snapshot.rates(**search(cell))
     listed = search(cell) | {"quality": {"longest_gap": "2 s", "parts": {"module": [1, 2]}}}
     assert snapshot.rates(**listed)["rate"].to_pylist() == pytest.approx([10])
+
+
+@pytest.fixture(scope="module")
+def modules(cluster):
+    events = drawn()
+    events["module"] = 1 + events["event"] % 2
+    return cluster.connect("calibrated-modules").load(events, live=LIVE)
+
+
+IN_MODULES = PLAIN | {"where": "prompt.module == delayed.module", "per": "1 d"}
+IN_MODULES["quality"] = {"longest_gap": "2 s", "parts": {"module": [1, 2]}}
+
+
+@pytest.mark.parametrize(
+    "where",
+    [
+        "delayed.module - prompt.module == 0",
+        "abs(prompt.module - delayed.module) < 1",
+        "not (prompt.module != delayed.module or dt > 1 ms)",
+    ],
+)
+def test_pairs_lie_in_one_part_however_that_is_spelled(modules, where):
+    quality = IN_MODULES["quality"] | {"off": [{"runs": [2], "module": 2}]}
+    assert modules.count(**PLAIN | {"where": where, "quality": quality}) == 1500
+    assert modules.rates(**IN_MODULES | {"where": where, "quality": quality})["rate"][
+        0
+    ].as_py() == pytest.approx(10)
+
+
+def test_a_label_of_0_is_no_fault_of_a_table(modules):
+    halls = {
+        "where": "prompt.hall == delayed.hall",
+        "tables": {"hall": {"by": "module", "values": {1: 0, 2: 1}}},
+    }
+    assert modules.rates(**IN_MODULES | halls)["rate"][0].as_py() == pytest.approx(10)
+
+
+@pytest.mark.parametrize(
+    ("energy", "odd"), [("energy + k", NAN), ("energy * (1 + k)", NAN), ("energy * (1 + k)", -999)]
+)
+def test_a_table_within_a_sum_blinds_no_veto_unnoticed(snapshot, energy, odd):
+    search = PLAIN | {"vetoes": [MUON | {"events": f"{energy} > 50"}], "per": "1 d"}
+
+    def table(odd):
+        edges = [EPOCH + SECOND * second for second in range(201)]
+        return {"k": {"by": "time", "edges": edges, "values": [0, odd] * 100}}
+
+    assert snapshot.rates(**search, tables=table(0))["rate"][0].as_py() == pytest.approx(10, rel=0.1)
+    with pytest.raises(InputError, match="the table `k`"):
+        snapshot.rates(**search, tables=table(odd))
+
+
+def test_a_table_that_changes_too_often_to_follow_is_refused_if_it_has_an_odd_cell(snapshot):
+    phase = {"by": "time & 1023", "edges": [0, 512, 1024], "values": [1, NAN]}
+    with pytest.raises(InputError, match="too many to follow"):
+        snapshot.rates(**SCALED, tables={"k": phase})
+
+
+def test_a_calibration_run_makes_no_outages_of_another_runs_gaps(db):
+    rng = np.random.default_rng(0)
+    time = np.r_[rng.integers(200 * SECOND, size=10_000), rng.integers(100 * SECOND, 200 * SECOND, 100_000)]
+    events = {"time": EPOCH + time, "run": 1 + time // (100 * SECOND), "event": np.arange(len(time))}
+    events["module"] = np.where(events["event"] < 5000, 1, 2)
+    rates = db.load(events, live=LIVE).rates(runs=[1], by="module", quality=IN_MODULES["quality"])
+    assert rates["rate"].to_pylist() == pytest.approx([25, 25], rel=0.1)

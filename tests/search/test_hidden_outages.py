@@ -250,6 +250,17 @@ def test_a_gain_that_leaves_a_run_without_members_is_refused(db):
         load(db, WHOLE.events).rates(**search, tables={"gain": by_run({1: 1, 2: 1000, 3: 1})})
 
 
+def test_a_gain_that_leaves_members_is_answered_as_it_is_counted(db):
+    search = PAIRS | {
+        "delayed": "1.9 <= energy * gain <= 2.5",
+        "tables": {"gain": by_run({1: 1, 2: 2, 3: 1})},
+    }
+    snapshot = load(db, WHOLE.events)
+    assert snapshot.rates(**search)["count"].to_pylist() == [
+        snapshot.count(**search, runs=[run]) for run in (1, 2, 3)
+    ]
+
+
 def test_what_a_node_remembers_of_one_friend_is_not_taken_for_another(cluster, db, dataset):
     events = WHOLE.events
     snapshot = load(db, events)

@@ -208,6 +208,9 @@ def test_a_list_may_have_a_million_intervals(snapshot):
     assert snapshot.count(**PAIRS, quality={"off": [off]}) == sum(on[0] & on[1])
     quality = {"parts": {"module": [1, 2]}, "off": [off | {"module": 2}]}
     assert snapshot.count(**PAIRS, quality=quality) == sum(on[0] & on[1])
+    first, second = (rows[f"{member}_module"].to_numpy() for member in ("prompt", "delayed"))
+    within = {"where": "prompt.module == delayed.module", "quality": quality}
+    assert snapshot.count(**PAIRS | within) == sum((first == second) & ((first != 2) | (on[0] & on[1])))
 
 
 def test_many_entries_give_what_few_do(snapshot):

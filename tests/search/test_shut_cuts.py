@@ -101,6 +101,12 @@ def test_any_cut_that_shuts_for_a_while_is_noticed(snapshot, cuts):
     assert_needs_efficiency(snapshot, SEARCH | cuts)
 
 
+def test_so_is_one_that_a_table_of_zeros_may_shut(snapshot):
+    cuts = CHANGING["two tables"] | {"tables": {"lo": by_time(1.9, 9), "hi": by_time(2.5, 0)}}
+    with pytest.raises(InputError, match=r"efficiency=|the table `hi`"):
+        snapshot.rates(**SEARCH | cuts)
+
+
 def by_run_and(column, usual, in_one):
     values = {(run, part): in_one if (run, part) == (2, 7) else usual for run in (1, 2) for part in range(10)}
     return {"by": ["run", column], "values": values}

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "expr/analysis.h"
 #include "expr/program.h"
 #include "search/spec/cut_parts.h"
 #include "search/spec/implied_vetoes.h"
@@ -114,18 +115,35 @@ std::vector<Need> events_needed(const SearchSpec& search) {
   return needs;
 }
 
-bool holds_equal(const SearchSpec& search, const std::string& column) {
-  return !search.window || std::ranges::any_of(search.where.conjuncts(), [&](const Expression& test) {
+bool holds_equal(const SearchSpec& search, const Quality& quality, const std::string& column) {
+  const Input prompts = Input::column(column, kPrompt);
+  const Input delayeds = Input::column(column, kDelayed);
+  const auto says_so = [&](const Expression& test) {
     const expr::Node& node = test.root();
     return node.op == expr::Op::kEqual && node.operands[0]->op == expr::Op::kInput &&
-           node.operands[1]->op == expr::Op::kInput &&
-           test.inputs() == std::vector{Input::column(column, kPrompt), Input::column(column, kDelayed)};
-  });
+           node.operands[1]->op == expr::Op::kInput && test.inputs() == std::vector{prompts, delayeds};
+  };
+  if (!search.window || std::ranges::any_of(search.where.conjuncts(), says_so)) return true;
+  // Any other spelling is proved for each value that names a part.
+  const auto is_alone = [&](int64_t part) {
+    const auto value = static_cast<double>(part);
+    const auto passes_beside = [&](double low, double high) {
+      return expr::can_pass(search.where, {{prompts, expr::ValueSet::between(value, value)},
+                                           {delayeds, expr::ValueSet::between(low, high)}});
+    };
+    return std::abs(value) < 0x1p52 && !passes_beside(-0x1p63, value - 1) &&
+           !passes_beside(value + 1, 0x1p64);
+  };
+  return std::ranges::contains(search.where.inputs(), delayeds) &&
+         std::ranges::any_of(quality.columns, [&](const Quality::Column& each) {
+           return each.name == column && std::ranges::all_of(each.values, is_alone);
+         });
 }
 
 bool pairs_lie_in_one_part(const SearchSpec& search, const Quality& quality) {
   return !quality.columns.empty() &&
-         std::ranges::all_of(quality.columns, std::bind_front(holds_equal, std::cref(search)),
+         std::ranges::all_of(quality.columns,
+                             std::bind_front(holds_equal, std::cref(search), std::cref(quality)),
                              &Quality::Column::name);
 }
 

@@ -20,7 +20,7 @@ struct Need {
 std::vector<Need> events_needed(const SearchSpec& search);
 
 // Whether `where` asks both members for the same value, as it does of single events.
-bool holds_equal(const SearchSpec& search, const std::string& column);
+bool holds_equal(const SearchSpec& search, const Quality& quality, const std::string& column);
 // Whether `quality` has parts, and both members of each pair lie in the same one.
 bool pairs_lie_in_one_part(const SearchSpec& search, const Quality& quality);
 
