@@ -104,7 +104,7 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Rights
 
-[published-comparison-holds-one-side](published-comparison-holds-one-side.md), [published-sweep-reads-local-file](published-sweep-reads-local-file.md), [commit-under-old-rights](commit-under-old-rights.md), [unpublished-content-stays](unpublished-content-stays.md), [rights-without-memo](rights-without-memo.md), [new-account-sees-old-requests](new-account-sees-old-requests.md), [removed-node-stays-connected](removed-node-stays-connected.md)
+[published-comparison-holds-one-side](published-comparison-holds-one-side.md), [made-from-a-restricted-result](made-from-a-restricted-result.md), [published-sweep-reads-local-file](published-sweep-reads-local-file.md), [commit-under-old-rights](commit-under-old-rights.md), [unpublished-content-stays](unpublished-content-stays.md), [rights-without-memo](rights-without-memo.md), [new-account-sees-old-requests](new-account-sees-old-requests.md), [removed-node-stays-connected](removed-node-stays-connected.md)
 
 ### The second site
 

@@ -62,7 +62,7 @@ def read_result(path: PathLike, db: "Database | None" = None) -> Result:
         db = db or connect()
         with published.brief_copy_of(db, path, ["result"]) as copy:
             return read_result(copy.path, db._for_dataset(saved.read_origin(copy.path).dataset))
-    origin = saved.read_origin(path)
+    origin = published.read_origin(path)
     if origin.output != "rows":
         raise InputError(f"{path} holds a {origin.output.replace('_', ' ')}, not pairs")
     opener = (lambda: db) if db else partial(connect, dataset=origin.dataset)

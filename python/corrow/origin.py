@@ -121,6 +121,11 @@ def versions_in(*searches: Json) -> tuple[str, ...]:
     return tuple(dict.fromkeys(url for keys in parts for url in keys.get(RECORD) or ()))
 
 
+def with_versions(search: Json, urls: Sequence[str]) -> Json:
+    """The same search, which has also read these published versions."""
+    return search | {RECORD: [*dict.fromkeys([*(search.get(RECORD) or ()), *urls])]} if urls else search
+
+
 def _fields_in(said: Json) -> Json:
     for keys in _with_its_sweep(said["search"]) if said["format"] == 1 else ():
         if "good_runs" in keys:

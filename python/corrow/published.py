@@ -4,6 +4,7 @@ import os
 import re
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from threading import Lock
@@ -14,6 +15,7 @@ from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.errors import InputError
 from corrow.named_files import RECORD, SCHEME, files_in, is_url
+from corrow.origin import Origin, with_versions
 from corrow.search_file import read_search
 from corrow.wire import Json
 
@@ -33,6 +35,7 @@ _ADDRESS_BYTES = 32
 
 _lock = Lock()
 _folders: dict[str, TemporaryDirectory[str]] = {}  # By the id of the version that each holds.
+_urls: dict[Path, str] = {}  # Of each copy of a result.
 
 
 class Copy(NamedTuple):
@@ -73,7 +76,24 @@ def copy_of(db: Connection, url: PathLike, kinds: Collection[str] = SUFFIXES) ->
 @contextmanager
 def brief_copy_of(db: Connection, url: PathLike, kinds: Collection[str] = SUFFIXES) -> Iterator[Copy]:
     with TemporaryDirectory(prefix="corrow-") as folder:
-        yield _download(db, _find(db, url, kinds), Path(folder))
+        copy = _download(db, _find(db, url, kinds), Path(folder))
+        try:
+            yield copy
+        finally:
+            _urls.pop(copy.path, None)
+
+
+def read_origin(path: PathLike) -> Origin:
+    """That of a saved result. If the file is a copy of a published version, the origin lists that version."""
+    origin, url = saved.read_origin(path), _urls.get(Path(path))
+    return replace(origin, search=with_versions(origin.search, [url])) if url else origin
+
+
+def versions_behind(events: Any) -> tuple[str, ...]:
+    """The URLs of the published versions whose content has gone into a table or file."""
+    origin = saved.origin_of(events)
+    own = _urls.get(Path(events)) if isinstance(events, str | os.PathLike) else None
+    return (*(origin.published if origin else ()), *([own] if own else ()))
 
 
 def remove_copies() -> None:
@@ -144,4 +164,5 @@ def _download(db: Connection, found: Json, folder: Path) -> Copy:
         refuse_local_files(read_search(copy.path), copy.url)
     elif copy.kind == "result":
         refuse_local_files(saved.read_origin(copy.path).search, copy.url)
+        _urls[copy.path] = copy.url
     return copy

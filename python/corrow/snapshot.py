@@ -17,7 +17,7 @@ from corrow.errors import InputError
 from corrow.good_runs import GoodRunLists, narrowed
 from corrow.includes import Resolver
 from corrow.marks import Given, Mark
-from corrow.origin import Origin
+from corrow.origin import Origin, with_versions
 from corrow.pairs import Pairs
 from corrow.query import Query, event_columns
 from corrow.saved import no_rows, save_result, save_table
@@ -385,7 +385,8 @@ class Snapshot:
         table = events.table if isinstance(events, Pairs) else published.local_events(self.db, events)
         members = named_in(self.db, self.id, table, part, trust_numbers)
         steps = ["table", *([f"part {part[0]}/{part[1]}"] if part else [])]
-        return Origin(self.db.dataset, self.id, {}, self.watermark, None, steps=steps), members
+        search = with_versions({}, published.versions_behind(table))
+        return Origin(self.db.dataset, self.id, search, self.watermark, None, steps=steps), members
 
     def _origin(self, query: Query) -> Origin:
         return Origin(self.db.dataset, self.id, query.search, self.watermark, query.report.get("final_until"))

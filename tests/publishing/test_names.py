@@ -216,7 +216,7 @@ def test_the_commands(cli, db, snapshot, dataset, file, tmp_path, monkeypatch):
     cli("publish", f"{dataset}.pairs", "pairs.csv")
     cited = f"corrow://{dataset}.pairs@1"
     recorded = corrow.read_result(cited, db).search["published"]
-    assert recorded == [f"corrow://{dataset}.ibd@1", f"corrow://{dataset}.dq@1"]
+    assert recorded == [f"corrow://{dataset}.ibd@1", f"corrow://{dataset}.dq@1", cited]
 
     db.load(events(4, raw=True))
     assert cli("search", cited, "--count").stdout == "20\n"

@@ -1,6 +1,8 @@
 """A restriction hides a dataset, and what is made from it, on every path."""
 
 import json
+import subprocess
+import sys
 import uuid
 from types import SimpleNamespace
 
@@ -155,6 +157,34 @@ def test_what_is_published_from_a_hidden_version_is_hidden(db, user, made, url, 
     for name in names:
         with pytest.raises(DeniedError):
             bob.published(name)
+
+
+def test_what_is_made_from_a_hidden_result_is_hidden(cluster, db, user, made, tmp_path):
+    url, bob = f"corrow://{made.published}", user()
+    result = corrow.read_result(url, db)
+    result.save(saved := tmp_path / "saved.parquet")
+    made.snapshot.save_records(records := tmp_path / "records.parquet", url)
+    things = [result, result.part(0, 2), saved, records, made.snapshot.search(**result.search)]
+    things += [made.snapshot.search(events=each) for each in (result, result.table, saved)]
+    for verb in "search", "fetch":
+        things.append(tmp_path / f"{verb}.parquet")
+        words = [verb, url, "-o", things[-1], "--config", cluster.config]
+        subprocess.run([sys.executable, "-m", "corrow", *words], check=True)
+    names = [db.publish(f"{db.dataset}.made", each) for each in things]
+    assert all(bob.published(name) for name in names)
+    db._for_dataset(f"{db.dataset}.ibd").restrict([])
+    for name in names:
+        with pytest.raises(DeniedError):
+            bob.published(name)
+
+
+@pytest.mark.xfail(strict=True, reason="a search keeps only the numbers of its `events`, not their datasets")
+def test_events_that_a_hidden_friend_chose_are_hidden(db, user, made):
+    chosen = made.snapshot.search(prompt="psd > 0", friends=[made.friend.dataset])
+    name = db.publish(f"{db.dataset}.chosen", made.snapshot.search(events=chosen))
+    made.friend.restrict([])
+    with pytest.raises(DeniedError):
+        user().published(name)
 
 
 def test_an_open_version_may_be_used_though_another_is_hidden(db, user, made):

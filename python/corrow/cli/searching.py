@@ -525,8 +525,8 @@ def _read_search(
     options: Options, summary: str | None = None, for_summary: Mapping[str, Any] = {}
 ) -> tuple[dict[str, Any], str | None]:
     """The search's arguments, and a saved result's snapshot. Its dataset becomes the default."""
-    from corrow.published import copy_of, search_in
-    from corrow.saved import is_saved_result, read_origin
+    from corrow.published import copy_of, read_origin, search_in
+    from corrow.saved import is_saved_result
     from corrow.search_file import read_search
     from corrow.summaries import options_for
 
