@@ -108,6 +108,8 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### The second site
 
+[unfinished-import](unfinished-import.md)
+
 [import-friend-tag-lacks-values](import-friend-tag-lacks-values.md), [import-of-older-export](import-of-older-export.md), [import-reverts-to-deleted-run](import-reverts-to-deleted-run.md),
 [import-forgotten-in-restore](import-forgotten-in-restore.md), [import-believes-messages](import-believes-messages.md), [import-opens-friend](import-opens-friend.md),
 [import-acts-out-history](import-acts-out-history.md), [malformed-result-stops-export](malformed-result-stops-export.md), [export-folders-on-servers](export-folders-on-servers.md)

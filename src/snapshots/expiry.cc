@@ -27,14 +27,16 @@ void fail_expired(const std::string& dataset, const std::string& snapshot) {
 }
 
 Lifetimes::Lifetimes(const CatalogView& view, const std::string& dataset, uint64_t revision) {
+  size_t shown =
+      0;  // An import's unseen changes supersede nothing until its switch, and get the date of that.
   for (uint64_t step = 1; step <= revision; ++step) {
     const auto change = change_at(view, dataset, step);
     if (change->removal().has_expiry()) expiry_ = change->removal().expiry();
     if (changes_table(*change)) revisions_.push_back(step);
+    if (changes_table(*change) && !change->imported().is_unseen()) shown = revisions_.size();
     for (const pb::Change::Run& run : change->runs())
       if (run.has_span()) dates_.emplace_back(run.span().end(), 0);
-    if (change->has_time())
-      dates_.emplace_back(change->time(), change->time_is_agreed() ? revisions_.size() : 0);
+    if (change->has_time()) dates_.emplace_back(change->time(), change->time_is_agreed() ? shown : 0);
     if (change->removal().all()) {
       for (const size_t stay : std::exchange(current_, {}) | std::views::values) stays_[stay].end = step;
     }

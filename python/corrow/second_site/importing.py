@@ -82,6 +82,8 @@ class _Import:
         copies = self._copies(self._here)
         missing = {run: ids - copies[run].keys() for run, ids in wanted.items()}
         if any(missing.values()):
+            if not self._here.latest:  # No reader loses anything, and the staged runs' figures stay hidden.
+                self._switch.restrict()
             self._store({run: ids for run, ids in missing.items() if is_own(run)}, copies)
             copies = self._copies(History(self._db, self._db.dataset))
             if any(ids - copies[run].keys() for run, ids in missing.items()):

@@ -41,10 +41,14 @@ class Switch:
         request = self._step | {"runs": _listed(runs), "watermark": watermark}
         return str(self._db.action("import_snapshot", **request)["snapshot"])
 
-    def make(self, runs: dict[int, str], snapshots: dict[str, str], cited: set[str], **more: object) -> None:
-        """`snapshots` gives the id here for each that is tagged or cited."""
+    def restrict(self) -> None:
         if self._readers is not None:
             self._db.action("restrict", readers=self._readers)
+            self._readers = None
+
+    def make(self, runs: dict[int, str], snapshots: dict[str, str], cited: set[str], **more: object) -> None:
+        """`snapshots` gives the id here for each that is tagged or cited."""
+        self.restrict()
 
         def held(original: str) -> Json:
             return {"original": original, "snapshot": snapshots[original]}
