@@ -1,9 +1,8 @@
 // A sample of the events that are members of a search's pairs, each with the number of its pairs. An event is
 // chosen by its row, and has a key of its own in each cell, so the sample is the same however rows are split.
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <bit>
+#include <unordered_map>
 
 #include "live_time/live_cells.h"
 #include "live_time/outputs.h"
@@ -69,7 +68,7 @@ class MemberSample : public Output {
     if (chosen.empty()) return;
     const Events events = members.take(chosen), prompts = pairs[Subject::kPrompt].take(chosen);
     const kernels::Positions positions = place_of_ ? events.positions() : kernels::Positions();
-    absl::flat_hash_map<uint64_t, int64_t> counts;
+    std::unordered_map<uint64_t, int64_t> counts;
     for (const auto [index, time] : std::views::enumerate(prompts.times())) {
       const auto cell = cells_.within({time, time + 1});
       if (cell.empty()) continue;

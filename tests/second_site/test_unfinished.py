@@ -29,7 +29,7 @@ def test_a_snapshot_ages_from_the_switch(db, copy, tmp_path):
     time.sleep(20)  # The unseen changes grow older than the age below.
     began = time.time_ns()
     assert copy.import_from(tmp_path, name=db.dataset)["complete"]
-    copy.expire(time.time_ns() - began + 15 * 10**9, yes=True)
+    copy.expire(f"{time.time_ns() - began + 15 * 10**9} ns", yes=True)
     assert used.count(prompt="energy == 1") == 2
 
 
