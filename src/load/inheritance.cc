@@ -1,10 +1,9 @@
 #include "load/inheritance.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <cmath>
 #include <ranges>
+#include <unordered_set>
 
 #include "base/mix.h"
 #include "load/saved_time.h"
@@ -230,7 +229,7 @@ void Inheritance::look_for_rivals(size_t index, const Table& events, const Found
         return !row.is_found() || row.stored == time;
       });
   // A user's trust extends to the order of ties that come back together, but not to a lone twin's number.
-  absl::flat_hash_set<Nanos> kept_times;
+  std::unordered_set<Nanos> kept_times;
   for (const Found::Row& own : found.rows)
     if (versions_[index].role != Ancestor::Role::kCurrent && own.is_found() &&
         versions_[own.version].role == Ancestor::Role::kCurrent)
