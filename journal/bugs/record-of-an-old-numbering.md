@@ -11,3 +11,4 @@ Refusing all ties that come back was tried first. It turned away every script th
 
 **The fault tests' model had the bug too**: it gave a number that came back its last record, whatever its time. It now needs that time, and allows the refusal of a lone twin.
 While nodes of 0.9.0 may answer, the workload counts each reprocessing's records, which tells the model whose rule holds. The clients of 0.9.0 are judged by today's checker.
+A reviewer found that excuse too wide: it held after the last old node had gone. The workload now counts only while an old node may run.

@@ -224,7 +224,11 @@ def test_two_machines_that_never_return_must_be_declared_lost(make_cluster):
         eventually(lambda: probes.has_agreed(db, may_doubt=lambda doubt: "{5, 6} have disks" in doubt))
         db.load(events(1))
         left = db.status()["restore"]
-        assert not (left["users"] or left["doubts"] or left["recovery"])
+        unused_files = {"id": left["id"], "nodes": [0, 1, 2, 3, 4]}
+        nothing_else = {"users": False, "doubts": [], "folded": False, "recovery": None, "progress": None}
+        assert {key: left[key] for key in unused_files | nothing_else} == unused_files | nothing_else
+        db.action("agree_to_restore", **unused_files)
+        assert db.status()["restore"] is None
     assert any("recovered what the disks hold" in node.log.read_text() for node in cluster.nodes)
 
     cluster.start()  # They were not lost after all.

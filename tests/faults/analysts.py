@@ -1,5 +1,6 @@
 """Analysts who repeat a search of a harsh detector with moving cut values, so that they share skims."""
 
+import re
 from contextlib import ExitStack, suppress
 from itertools import islice
 
@@ -132,6 +133,11 @@ def columns(rng, spec):
     return [*(f"{member}_{name}" for member in members for name in ["run", "event"]), extra]
 
 
+def shows_uneven_pairs(error):
+    found = re.search(r"volume evenly.* leave ([\d.]+)% of the time there, but ([\d.]+)% where", str(error))
+    return found and found[1] != found[2]
+
+
 def live_time(snapshot, spec, skims):
     """A veto may have no event, or the pairs not fill the volume. Both are refused, with skims as without."""
     options = {"skims": skims, "probes": 2000, "volume": "r < 17 m", "scope_of": "prompt", "quality": STEADY}
@@ -142,7 +148,7 @@ def live_time(snapshot, spec, skims):
         except corrow.InputError as error:
             new = [name for name in efficiency_in(error) or () if name not in named]
             lacks_events = "has no event" in str(error) and all(n.endswith(".events") for n in new)
-            if not new or not (lacks_events or new == ["volume"]):
+            if not new or not (lacks_events or (new == ["volume"] and shows_uneven_pairs(error))):
                 raise
             named += new
 

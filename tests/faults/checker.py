@@ -115,7 +115,8 @@ class Checker:
                 continue
             if error.get("kind") == "InputError" and "needs" in call["request"]:
                 continue  # For `lacked_columns` to judge.
-            if "has dropped that event" in error.get("message", "") and self.model.revives_a_twin(call):
+            is_twin = error.get("kind") == "InputError" and "has dropped that event" in error["message"]
+            if is_twin and self.model.revives_a_twin(call):
                 continue  # Drawn times bring this about once in some 10,000 reprocessings.
             if call["op"] in MUST_CONFLICT:
                 if error.get("kind") != "ConflictError":

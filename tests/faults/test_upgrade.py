@@ -22,7 +22,7 @@ from tests.client.test_changing_nodes import operate
 from tests.waiting import eventually
 
 from . import checker, previous_release, schedule
-from .either_release import CountsKeptRecords
+from .either_release import CountsKeptRecords, note_releases
 from .machines import SETTINGS, faulty_cluster
 from .record import Record
 from .transitions import PATIENCE, destroy_two
@@ -59,12 +59,16 @@ def restart(machine, program):
 
 
 def replace_in_turn(machines, workload, program, numbers, killed=()):
+    new = shutil.which("corrowd")
+    if program != new:
+        note_releases(machines.cluster.config, are_all_new=False)
     for number in numbers:
         workload.note("fault", kind="restart", node=number, seconds=0)
         if number in killed:
             machines[number].node.kill()
         restart(machines[number], program)
         machines.recover()
+        note_releases(machines.cluster.config, all(machine.program == new for machine in machines))
         workload.await_batches(5)
 
 
