@@ -196,7 +196,7 @@ def test_summaries(snapshot, cli, tmp_path):
     assert (histogram.view(flow=True)[1, 3], histogram.sum(flow=True)) == (10, 10)
     assert histogram.axes[0].label == "dt [ns]"
     (run,) = snapshot.live_time(**SEARCH, quality=STEADY).to_pylist()
-    assert run["live"] == run["recorded"] == 92_200_001
+    assert run["live"] + MS // 2 == run["recorded"] == 92_200_001  # The delayed event must lie in the run.
     assert snapshot.explain(**SEARCH)["roles"]
     (tmp_path / "dq.toml").write_text('longest_gap = "1 s"')
     for option, heading in [("--cut-flow", "step"), ("--live-time", "run"), ("--explain", "role")]:
