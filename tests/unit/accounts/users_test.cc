@@ -81,6 +81,7 @@ TEST_F(Accounts, ARemovalReturnsOnlyOnceANodeThatIsCutOffRefusesTheUser) {
   EXPECT_EQ(second.refusal(), std::nullopt);
   second.kv.cut(true);
   EXPECT_EQ(first.act("remove_user", kAda), std::nullopt);
+  first.users.spread();  // As a node does before it answers.
   EXPECT_EQ(second.refusal(), Fault::kRetry);
 }
 
@@ -91,6 +92,7 @@ TEST_F(Accounts, ARemovalWaitsForANodeThatWasCutOffAndHasOnlyJustBeenRemoved) {
   second.kv.cut(true);
   first.others_left_at = Clock::now();
   EXPECT_EQ(first.act("remove_user", kAda), std::nullopt);
+  first.users.spread();  // As a node does before it answers.
   EXPECT_EQ(second.refusal(), Fault::kRetry);
 }
 
