@@ -123,6 +123,7 @@ void Daemon::join(std::function<void()> replaced) {
   };
   try {
     require_no_outgrown_node(catalog_->view(), *transport_);
+    notice_stopped_cluster(*catalog_, *transport_, etcd_.voters());
     node_ = std::make_unique<Node>(options, files_, *catalog_, peers_, directory_, counters_);
   } catch (const KeptOut& refusal) {
     kept_out_ = refusal.what();

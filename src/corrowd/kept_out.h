@@ -17,6 +17,11 @@ void serve_release(Transport& transport);
 // cluster that has stopped stay up.
 void require_no_outgrown_node(const CatalogView& view, Transport& transport);
 
+// Marks the nodes of a cluster down that has stopped at a level below this release's oldest. None of them can
+// join to do that, and the level is raised only once they are down. It has stopped if most `voters` answer,
+// and no node runs an earlier level.
+void notice_stopped_cluster(Catalog& catalog, Transport& transport, std::span<const NodeId> voters);
+
 // Asks every node for its release. One that is kept out can't say so in the catalog.
 class ReleaseSurvey {
  public:

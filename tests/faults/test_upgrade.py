@@ -377,7 +377,9 @@ def test_a_review_that_the_old_release_left_open_can_be_agreed(programs, tmp_pat
         for machine in machines:
             machine.program = programs[NEW]
             machine.start()
+        cluster.wait_ready(cluster.nodes)  # The review changes as they join.
         with cluster.connect(timeout=PATIENCE) as db:
+            assert db.status()["upgrade"]["finalised"] == OLD
             eventually(lambda: "is complete" in probes.command(cluster, "agree", code(cluster)), PATIENCE)
             (late,) = (each["name"] for each in db.status()["datasets"] if ".late-" in each["name"])
             assert set(db.snapshot().runs) == {2}
