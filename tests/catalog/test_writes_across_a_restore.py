@@ -15,7 +15,7 @@ def own(make_cluster):
 
 @pytest.fixture
 def db(own):
-    with own.connect() as database:
+    with own.connect(timeout=600) as database:  # One call spans a whole restore.
         yield database
 
 

@@ -6,6 +6,7 @@ from corrow import InputError
 
 from tests.catalog import probes
 from tests.catalog.test_stale_disks import SETTINGS, restore
+from tests.extents import extents, volume_of
 
 from .events import MS, events, scores, values
 
@@ -18,23 +19,23 @@ def test_they_land_on_no_event_that_is_given_those_numbers(make_cluster):
         rows = rows.set_column(0, "time", pa.array(rows["time"].to_numpy() + delay))
         return cluster.connect().open_run(1).append(rows, until=rows["time"][-1].as_py() + 1)
 
-    def files_after_a_restart():
+    def volumes_after_a_restart():
         cluster.down()
-        files = {
-            path for node in cluster.nodes for path in (node.data / "objects").rglob("*") if path.is_file()
-        }
+        volumes = set(map(volume_of, extents(cluster.folder)))
         cluster.start()
-        return files
+        return volumes
 
     append(0)
     probes.command(cluster, "backup", cluster.folder / "backup")
-    before = files_after_a_restart()
+    before = volumes_after_a_restart()
     append(20)
-    of_batch = files_after_a_restart() - before
+    of_batch = volumes_after_a_restart() - before
     cluster.connect("mine").add_columns(scores(1, [30], psd=1.0), of="main")
     cluster.down()
-    for path in of_batch:
-        path.unlink()
+    for path in extents(cluster.folder):  # After a slow start, repair has made more copies.
+        if volume_of(path) in of_batch:
+            path.unlink()
+            path.with_suffix(".table").unlink(missing_ok=True)
     restore(cluster, range(5), (cluster.folder / "backup").read_bytes())
 
     db, mine = cluster.connect(), cluster.connect("mine")

@@ -53,12 +53,14 @@ def first_try_fails(meanwhile, *, after_its_commit):
     def action(call, name, request):
         if name == "revert" and not tries:
             fail(request, lambda: ACTION(call, name, request))
+        if name == "revert" and request == tries[0]:  # A slow try is raced by a second.
+            failed.wait()
         return ACTION(call, name, request)
 
     def upload(call, request, *arguments):
         if not tries:
             fail(request, lambda: list(UPLOAD(call, request, *arguments)))
-        if request == tries[0]:  # A slow append is raced by a second try.
+        if request == tries[0]:
             failed.wait()
         yield from UPLOAD(call, request, *arguments)
 
@@ -91,8 +93,9 @@ def test_a_second_try_minds_neither_other_runs_nor_its_own_content(db):
         (lambda db: db.reprocess(VERSIONS[3]), VERSIONS[3]),
         (lambda db: db.reprocess(VERSIONS[2]), VERSIONS[2]),
         (lambda db: db.revert(1, 1), VERSIONS[1]),
+        (lambda db: db.revert(1, 2), VERSIONS[2]),
     ],
-    ids=["reprocess", "the same content", "revert"],
+    ids=["reprocess", "the same content", "revert", "revert to the current one"],
 )
 def test_a_write_answers_with_its_own_version(db, write, saved):
     db.load(VERSIONS[1])
