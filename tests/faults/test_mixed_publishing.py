@@ -1,4 +1,4 @@
-"""A node of the release before would let the snapshot of a published result expire, and anyone read."""
+"""What a node of either release publishes, withdraws or restricts holds on the nodes of the other."""
 
 import shutil
 
@@ -13,26 +13,34 @@ from .test_upgrade import NEW, restart
 pytestmark = pytest.mark.timeout(900, func_only=True)  # The build has no limit.
 
 
-def test_publishing_waits_for_the_upgrade_to_be_finalised(mixed):  # noqa: F811
+def test_names_and_rights_hold_on_both_releases_and_after_the_upgrade(mixed):  # noqa: F811
     with mixed.cluster.connect() as db:
         result = db.load(events(1)).search(**PAIRS)
-        db.add_user("ana")
-        for node in 0, 4:
-            with db.through(node) as one:
-                for call in [
-                    lambda: one.publish("ibd", result),
-                    lambda: one.published(),
-                    lambda: one.unpublish("ibd@1"),
-                    lambda: corrow.read_result("corrow://ibd", one),
-                    lambda: one.restrict(["ana"]),
-                    lambda: one.set_user("ana", "write"),
-                    lambda: one.add_user("bob", expires="2200-01-01"),
-                ]:
-                    with pytest.raises(corrow.ConflictError, match=f"corrow finalise {NEW}"):
-                        call()
+        ana, bob = (corrow.Database(db.add_user(name, "read"), db.dataset, 60) for name in ["ana", "bob"])
+
+        def assert_shown_to_ana_alone(name, node):
+            with ana.through(node) as allowed, bob.through(node) as barred:
+                assert corrow.read_result(f"corrow://{name}", allowed).table == result.table
+                with pytest.raises(corrow.DeniedError):
+                    corrow.read_result(f"corrow://{name}", barred)
+
+        for name, writer, reader in ("new", 0, 4), ("old", 4, 0):
+            with db.through(writer) as one, db.through(reader) as other:
+                assert one.publish(name, result) == f"{name}@1"
+                assert other.publish(f"{name}-withdrawn", result) == f"{name}-withdrawn@1"
+                one.unpublish(f"{name}-withdrawn@1")
+                with pytest.raises(corrow.Error, match=f"{name}-withdrawn"):
+                    corrow.read_result(f"corrow://{name}-withdrawn", other)
+                one.restrict(["bob"])
+                with bob.through(reader) as allowed:
+                    assert corrow.read_result(f"corrow://{name}", allowed).table == result.table
+                one.restrict(["ana"])
+                assert_shown_to_ana_alone(name, reader)
+
         for machine in mixed[2:]:
             restart(machine, shutil.which("corrowd"))
             mixed.recover()
         db.action("finalise", release=NEW)
-        assert db.publish("ibd", result) == "ibd@1"
-        assert corrow.read_result("corrow://ibd", db).table == result.table
+        with ana, bob:
+            for name in "new", "old":
+                assert_shown_to_ana_alone(name, 4)
