@@ -23,6 +23,11 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 - [A pack of an unchanged run was never freed](pack-of-unchanged-run.md)
 - [Recorded time of over 292 years came out negative](recorded-time-over-292-years.md)
 
+### Found by the suite and the benchmarks
+
+- [A reprocessing on slow disks ended with "no progress"](silent-reads-of-saved-versions.md)
+- [The analysts' processes were killed at 7 GB](clients-of-7-gb.md)
+
 ### Live time: tables and cuts
 
 [table-shuts-out-a-module](table-shuts-out-a-module.md), [same-part-in-other-words](same-part-in-other-words.md), [odd-cells-that-escaped](odd-cells-that-escaped.md), [calibration-run-makes-outages](calibration-run-makes-outages.md)

@@ -96,7 +96,7 @@ struct Inheritance::Found {
 };
 
 Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> versions, Rule rule)
-    : reader_(reader), versions_(versions), rule_(std::move(rule)) {}
+    : reader_(reader, rule.step), versions_(versions), rule_(std::move(rule)) {}
 
 void Inheritance::fill_addresses(Table& events, const Table& saved) {
   using enum Inherited::From;
@@ -202,7 +202,7 @@ SameEvents Inheritance::with_same_time_and_key(const Table& events, const Found&
 
 void Inheritance::compare_records(const Table& events, const Table& old, const SameEvents& same,
                                   Found& found) const {
-  const std::vector<uint64_t> saved = saved_prints(reader_, addresses_in(old, same.stored_rows), rule_.step);
+  const std::vector<uint64_t> saved = saved_prints(reader_, addresses_in(old, same.stored_rows));
   for (const auto [row, before] : std::views::zip(same.rows, saved)) {
     if (before == 0) continue;
     Found::Row& own = found.rows[row];
@@ -249,9 +249,9 @@ void Inheritance::look_for_rivals(size_t index, const Table& events, const Found
   }
   const Sequence& segments = versions_[index].segments;
   const uint64_t before = rivals_.at_saved_times;
-  find_rivals(reader_, segments, rule_.key, events, std::move(all), rivals_, rule_.step);
+  find_rivals(reader_, segments, rule_.key, events, std::move(all), rivals_);
   if (index == 0) at_saved_times_ += rivals_.at_saved_times - before;
-  find_rivals(reader_, segments, rule_.key, events, std::move(reviving), dropped_rivals_, rule_.step);
+  find_rivals(reader_, segments, rule_.key, events, std::move(reviving), dropped_rivals_);
 }
 
 // Where events may have changed their numbers, the records must at least all be there.
@@ -264,8 +264,7 @@ std::optional<uint64_t> Inheritance::dropped_records(const Inherited& found) con
     for (uint32_t first = 0; first < segment.rows; first += step) {
       const Table old = read_rows_in_bulk(reader_, segment, first, std::min(step, segment.rows - first));
       records += old.rows - nulls_in(old);
-      prints +=
-          sum_of(saved_prints(reader_, {std::from_range, old.columns.back().values<Address>()}, rule_.step));
+      prints += sum_of(saved_prints(reader_, {std::from_range, old.columns.back().values<Address>()}));
     }
   }
   if (prints == prints_) return 0;

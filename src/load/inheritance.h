@@ -4,6 +4,7 @@
 
 #include "load/keys.h"
 #include "load/lost_index.h"
+#include "volumes/stepping_reader.h"
 
 namespace corrow::dataset {
 
@@ -67,7 +68,7 @@ class Inheritance {
     bool knows_times = false;  // An earlier release has found that all the saved times match.
     // Whether a column may be a measured one, which tests the key. If this is null, none is.
     std::function<bool(const std::string&)> is_measured;
-    std::function<void()> step = [] {};  // Is called as records are read.
+    std::function<void()> step = [] {};  // Is called after each read.
   };
 
   // `versions` outlive this. There is at least one.
@@ -89,7 +90,7 @@ class Inheritance {
   void look_for_rivals(size_t index, const Table& events, const Found& found);
   std::optional<uint64_t> dropped_records(const Inherited& found) const;
 
-  ObjectReader& reader_;
+  mutable SteppingReader reader_;
   std::span<const Ancestor> versions_;
   const Rule rule_;
   bool is_out_of_reach_ = false;

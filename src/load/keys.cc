@@ -215,12 +215,11 @@ uint64_t print_if_lost(const Address& address) {
   return address.volume == 0 ? 0 : mix((uint64_t{address.length} << 32) | address.checksum) | 1;
 }
 
-std::vector<uint64_t> saved_prints(ObjectReader& reader, std::vector<Address> addresses,
-                                   const std::function<void()>& step) {
+std::vector<uint64_t> saved_prints(ObjectReader& reader, std::vector<Address> addresses) {
   std::map<size_t, uint64_t> lost;
   for (const auto [row, is_lost] : std::views::enumerate(reader.are_written_off(addresses)))
     if (is_lost) lost[row] = print_if_lost(std::exchange(addresses[row], {}));
-  std::vector<uint64_t> prints = read_prints(reader, addresses, step);
+  std::vector<uint64_t> prints = read_prints(reader, addresses);
   for (const auto& [row, print] : lost) prints[row] = print;
   return prints;
 }
@@ -234,8 +233,7 @@ std::vector<bool> differences(const std::string& column, const Table& events, co
 }
 
 void find_rivals(ObjectReader& reader, std::span<const SegmentInfo> version, const Key& key,
-                 const Table& events, std::vector<Claim> claims, Rivals& rivals,
-                 const std::function<void()>& step) {
+                 const Table& events, std::vector<Claim> claims, Rivals& rivals) {
   if (!std::ranges::is_sorted(claims, {}, &Claim::time)) std::ranges::sort(claims, {}, &Claim::time);
   for (const SegmentInfo& segment : version) {
     const std::span within(std::ranges::lower_bound(claims, segment.first_time, {}, &Claim::time),
@@ -252,7 +250,7 @@ void find_rivals(ObjectReader& reader, std::span<const SegmentInfo> version, con
       if (rivals.first || contest.groups.empty()) continue;
       if (std::ranges::any_of(contest.claims,
                               [](const Claim& own) { return own.record != Claim::Record::kSaysNothing; }))
-        contest.prints = saved_prints(reader, addresses_in(stored, contest.stored_rows), step);
+        contest.prints = saved_prints(reader, addresses_in(stored, contest.stored_rows));
       rivals.first = contest.first_tie(key);
       contest.count_trades(rivals.trades);
     }

@@ -20,8 +20,7 @@ bool may_count_rows(const Key& key, const Table& events);
 std::vector<Address> addresses_in(const Table& events, std::span<const uint32_t> rows);
 
 // The prints of these stored records. One that is written off is known only by its length and checksum.
-std::vector<uint64_t> saved_prints(ObjectReader& reader, std::vector<Address> addresses,
-                                   const std::function<void()>& step);
+std::vector<uint64_t> saved_prints(ObjectReader& reader, std::vector<Address> addresses);
 // The print that saved_prints() gives for such a record.
 uint64_t print_if_lost(const Address& address);
 
@@ -61,9 +60,8 @@ struct Rivals {
   std::map<std::string, Trades> trades;  // By column. Only those that are here already are looked at.
 };
 
-// Adds what the segments of one version show. Calls `step` as it reads records.
+// Adds what the segments of one version show.
 void find_rivals(ObjectReader& reader, std::span<const SegmentInfo> version, const Key& key,
-                 const Table& events, std::vector<Claim> claims, Rivals& rivals,
-                 const std::function<void()>& step);
+                 const Table& events, std::vector<Claim> claims, Rivals& rivals);
 
 }  // namespace corrow::dataset

@@ -49,15 +49,15 @@ std::optional<Ancestor> readable(const CatalogView& view, VersionId id) {
 Inherited compare(Context& context, const Ancestor& earlier, const Ancestor& later,
                   const Inheritance::Rule& rule) {
   Inheritance comparison(context.reader, {&earlier, 1}, rule);
+  SteppingReader reader(context.reader, rule.step);
   for (const SegmentInfo& segment : later.segments) {
-    const uint32_t rows = rows_to_read(context.reader, segment);
+    const uint32_t rows = rows_to_read(reader, segment);
     for (uint32_t first = 0; first < segment.rows; first += rows) {
-      rule.step();
-      Table events = read_rows_in_bulk(context.reader, segment, first, std::min(rows, segment.rows - first));
+      Table events = read_rows_in_bulk(reader, segment, first, std::min(rows, segment.rows - first));
       Table saved{.rows = events.rows};
       if (rule.records == Inheritance::Records::kOwn) {
         std::vector<Address> addresses(std::from_range, addresses_of(events));
-        saved.columns.push_back(prints_column(saved_prints(context.reader, std::move(addresses), rule.step)));
+        saved.columns.push_back(prints_column(saved_prints(reader, std::move(addresses))));
       }
       comparison.fill_addresses(events, saved);
     }

@@ -14,6 +14,7 @@
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "snapshots/usage.h"
+#include "volumes/stepping_reader.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
 #include "writing/record_digest.h"
@@ -172,17 +173,16 @@ bool Publication::has_same_digests(const Candidate& candidate, const CatalogView
 
 bool Publication::has_same_records(const Candidate& candidate, std::span<const SegmentInfo> saved) const {
   if (!has_raw_ || candidate.run.raw_digest == 0) return true;
-  const auto step = [&] {
+  SteppingReader reader(context_.reader, [&] {
     if (caller_.gone()) fail(Fault::kRetry, "the load was cancelled");
     caller_.working();
-  };
+  });
   uint64_t digest = 0;
   for (const SegmentInfo& segment : saved) {
-    const uint32_t rows = rows_to_read(context_.reader, segment);
+    const uint32_t rows = rows_to_read(reader, segment);
     for (uint32_t first = 0; first < segment.rows; first += rows) {
-      const Table events =
-          read_rows_in_bulk(context_.reader, segment, first, std::min(rows, segment.rows - first));
-      digest += read_records_digest(context_.reader, events, step);
+      const Table events = read_rows_in_bulk(reader, segment, first, std::min(rows, segment.rows - first));
+      digest += read_records_digest(reader, events);
     }
   }
   return digest == candidate.run.records_digest;

@@ -34,8 +34,7 @@ bool is_same_record(uint64_t print, uint64_t other) {
   return print == other || print == (other & ~kDigestBits) || (print & ~kDigestBits) == other;
 }
 
-std::vector<uint64_t> read_prints(ObjectReader& reader, std::span<const Address> addresses,
-                                  const std::function<void()>& step) {
+std::vector<uint64_t> read_prints(ObjectReader& reader, std::span<const Address> addresses) {
   std::vector<uint64_t> prints(addresses.size());
   Bytes bytes;
   for (size_t row = 0; row < addresses.size();) {
@@ -55,7 +54,6 @@ std::vector<uint64_t> read_prints(ObjectReader& reader, std::span<const Address>
     reader.read_many(wanted, rooms, {.bulk = true});
     for (const auto& [own, room] : std::views::zip(rows, rooms))
       prints[own] = print_of(std::string_view(room.data(), room.size()));
-    step();
   }
   return prints;
 }
@@ -72,9 +70,8 @@ uint64_t records_digest(std::span<const uint64_t> numbers, RawRecords records) {
                                                                   std::views::transform(print_of)));
 }
 
-uint64_t read_records_digest(ObjectReader& reader, const Table& events, const std::function<void()>& step) {
-  return records_digest(numbers_of(events),
-                        read_prints(reader, events.columns.back().values<Address>(), step));
+uint64_t read_records_digest(ObjectReader& reader, const Table& events) {
+  return records_digest(numbers_of(events), read_prints(reader, events.columns.back().values<Address>()));
 }
 
 }  // namespace corrow::dataset

@@ -16,16 +16,14 @@ uint64_t print_of(std::optional<std::string_view> record);
 // Pointers to one place are the same unless both have a digest, and those differ.
 bool is_same_record(uint64_t print, uint64_t other);
 
-// Of stored records. Calls `step` after each read. Throws kRetry.
-std::vector<uint64_t> read_prints(ObjectReader& reader, std::span<const Address> addresses,
-                                  const std::function<void()>& step);
+// Of stored records. Throws kRetry.
+std::vector<uint64_t> read_prints(ObjectReader& reader, std::span<const Address> addresses);
 
 // A sum over the events with these `numbers`, like those of digest.h. It leaves out the pointers' digests.
 uint64_t records_digest(std::span<const uint64_t> numbers, std::span<const uint64_t> prints);
 uint64_t records_digest(std::span<const uint64_t> numbers, RawRecords records);
 
 // The same for stored events, whose records it reads.
-uint64_t read_records_digest(
-    ObjectReader& reader, const Table& events, const std::function<void()>& step = [] {});
+uint64_t read_records_digest(ObjectReader& reader, const Table& events);
 
 }  // namespace corrow::dataset
