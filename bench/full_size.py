@@ -193,8 +193,9 @@ class Steps:
 
     def _users(self, db: corrow.Database) -> list[Config]:
         if not (file := self._options.notes / "users").exists():
+            own = Random().getrandbits(32)  # Other client machines add theirs at the same time.
             with ThreadPoolExecutor(8) as pool:
-                names = [f"bench-{time.time():.0f}-{user}" for user in range(_USERS)]
+                names = [f"bench-{own:x}-{user}" for user in range(_USERS)]
                 users = list(pool.map(db.add_user, names))
             file.touch(0o600)
             file.write_bytes(pickle.dumps(users))

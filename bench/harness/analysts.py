@@ -138,10 +138,11 @@ def ask(
         if request.counted:
             bins = counts(snapshot, request.search, stretches)
             return Outcome(request, time.monotonic() - due, sum(bins), counts=bins[1::2])
-        batches = first_rows(snapshot, request.search)
-        outcome = Outcome(request, time.monotonic() - due, sum(map(len, batches)))
+        times, wanted = first_rows(
+            snapshot, request.search, request.records or len(request.search.get("events", ()))
+        )
+        outcome = Outcome(request, time.monotonic() - due, len(times))
         if request.records and outcome.pairs:
-            wanted = pa.Table.from_batches(batches).slice(0, request.records)
             outcome.fetch_seconds, fetched = report.timed(lambda: list(db.fetch(wanted["prompt_address"])))
             head = wanted.slice(0, min(_RECORDS_COMPARED, len(fetched[0])))
             if head["prompt_time"][-1].as_py() < history.end:
@@ -151,14 +152,9 @@ def ask(
         return Outcome(request, time.monotonic() - due)
 
     if request.kind == "picks":
-        found = [
-            [row["prompt_run"], row["prompt_event"]]
-            for batch in batches
-            for row in batch.select(["prompt_run", "prompt_event"]).to_pylist()
-        ]
-        require(found == request.search["events"], f"{request} returns the events picked")
-    members = 2 if "window" in request.search else 1
-    times = np.concatenate([np.empty((0, members), np.int64), *map(times_of, batches)])
+        found = [[row["prompt_run"], row["prompt_event"]] for row in wanted.to_pylist()]
+        is_right = found == request.search["events"] and len(found) == outcome.pairs
+        require(is_right, f"{request} returns the events picked")
     prompts = times[:, 0]
     in_scope = (prompts >= request.scope[0]) & (prompts < request.scope[1])
     require(in_scope.all() and (np.diff(prompts) >= 0).all(), f"{request} returns rows in scope and in order")
@@ -175,11 +171,17 @@ def counts(snapshot: corrow.Snapshot, search: Search, stretches: Stretches) -> l
     return list(snapshot.histogram_table(axis, **search)["count"].to_pylist())
 
 
-def first_rows(snapshot: corrow.Snapshot, search: Search) -> list[pa.RecordBatch]:
-    """An analyst who is sent millions of rows stops the search."""
-    batches, rows = [], 0
+def first_rows(snapshot: corrow.Snapshot, search: Search, whole: int) -> tuple[Times, pa.Table]:
+    """The members' times, and so many `whole` rows. An analyst who is sent millions of rows stops the search.
+
+    A process stands for fifty analysts, and could not hold all the rows of their unfinished searches.
+    """
+    times, rows = [np.empty((0, 2 if "window" in search else 1), np.int64)], 0
+    batches = list[pa.RecordBatch]()
     for batch in snapshot.stream(**search):
-        batches.append(batch)
+        times.append(times_of(batch))
+        if rows < whole:
+            batches.append(batch.slice(0, whole - rows))
         if (rows := rows + len(batch)) > _MOST_ROWS:
             break
-    return batches
+    return np.concatenate(times), pa.Table.from_batches(batches) if batches else pa.table({})
