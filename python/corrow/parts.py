@@ -51,8 +51,8 @@ def messages(gateways: Gateways, request: Json) -> Generator[Message, None, None
 
 def _entries(gateways: Gateways, request: Json) -> int:
     """Of the whole search. A request counts them from its cursor only."""
-    explain = {key: value for key, value in request.items() if key != "until"} | {"output": "explain"}
-    return int(list(_stream(gateways, explain))[-1][1]["report"]["entries"])
+    whole = {key: value for key, value in request.items() if key not in ("cursor", "until")}
+    return int(list(_stream(gateways, whole | {"output": "explain"}))[-1][1]["report"]["entries"])
 
 
 def _shows_work(message: Message) -> bool:

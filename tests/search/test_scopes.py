@@ -1,6 +1,8 @@
 """Scopes of thousands of intervals give the right events, and read each block about once."""
 
+import itertools
 import json
+from contextlib import closing
 
 import corrow
 import numpy as np
@@ -139,3 +141,26 @@ def test_a_resumed_search_reports_all_its_entries(db, monkeypatch):
     monkeypatch.setattr(Call, "download", break_off)
     result = snapshot.search(prompt="event < 10", runs=["1-7"])
     assert (len(result), result.report["count"], result.report["entries"]) == (70, 70, 700)
+
+
+def test_a_resumed_search_gives_up_if_its_entries_are_out_of_reach(cluster, db, monkeypatch):
+    snapshot = db.load({"run": [1] * 100, "event": np.arange(100), "time": EPOCH + np.arange(100)})
+    download, tries = Call.download, itertools.count()
+
+    def fail(call, ticket, **options):
+        request, number = json.loads(ticket), next(tries)
+        assert number < 200, "it takes each new try for progress"
+        if number == 0:
+            for batch, metadata in download(call, encode(request | {"until": 50}), **options):
+                yield batch, {key: metadata[key] for key in ("snapshot", "cursor")}
+        elif request["output"] == "rows":
+            yield from download(call, ticket, **options)
+        else:
+            with closing(download(call, ticket, **options)) as stream:
+                yield next(stream)
+            raise corrow.RetryableError("out of reach")
+
+    snapshot = cluster.connect(db.dataset, timeout=2).snapshot(snapshot.id)
+    monkeypatch.setattr(Call, "download", fail)
+    with pytest.raises(corrow.RetryableError, match="no progress"):
+        snapshot.search()
