@@ -406,8 +406,10 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
   catalog.note_all(datasets);
   hidden.disown();
   const ReviewLines open = fold_open(doubts, unchanged);
-  catalog.transact([&](Transaction& transaction) {
+  context_.catalog.transact([&](Transaction& transaction) {
     edit_restore(transaction, [&](Restore& restore) {
+      if (restore.late() == 0) return false;  // A try that seemed to fail was committed.
+      unchanged(transaction);
       // Whatever this survey has missed is still owed. A disk that it has read early still needs its review.
       note_unheard(restore, findings);
       auto& heard = *restore.mutable_heard();
