@@ -82,6 +82,7 @@ def test_a_surviving_members_database_serves_as_a_backup(make_cluster, tmp_path)
     assert "never-backed-up" in probes.committed(cluster)
 
 
+@pytest.mark.timed
 def test_a_voter_that_hung_and_wakes_during_a_restore_does_not_stall_it(make_cluster, tmp_path):
     cluster = make_cluster(8)
     hung, *founders = cluster.nodes

@@ -107,6 +107,7 @@ def test_commits_that_only_the_logs_hold_survive_a_power_cut(make_cluster):
     assert lagged
 
 
+@pytest.mark.timed
 def test_the_status_counts_every_vote_as_soon_as_all_nodes_are_ready(make_cluster):
     cluster = make_cluster(5)
     with cluster.connect() as db:

@@ -26,9 +26,8 @@ def tls_of(holder):
     return tls
 
 
-def ports_open_to(cluster, holder):
-    """Those of node 0."""
-    listed = tomllib.loads((cluster.folder / "nodes.toml").read_text())["node"][0]
+def ports_open_to(cluster, holder, node=0):
+    listed = tomllib.loads((cluster.folder / "nodes.toml").read_text())["node"][node]
 
     def answers(port, request):
         try:
@@ -43,8 +42,15 @@ def ports_open_to(cluster, holder):
     return {
         "peer": answers(listed["peer_port"], bytes(52) + b"\1\0\0\0"),
         "etcd peer": answers(listed["etcd_peer_port"], b"GET /version HTTP/1.0\r\n\r\n"),
-        "etcd client": probes.etcdctl(cluster, 0, "get", "x", keys_of=holder).returncode == 0,
+        "etcd client": probes.etcdctl(cluster, node, "get", "x", keys_of=holder).returncode == 0,
     }
+
+
+def voters_ports_open_to(cluster, holder):
+    """A slow start may cost node 0 its seat, and with that two of its ports."""
+    with cluster.connect() as any_node, any_node.through(0) as db:
+        voters = probes.status_with_leader(db, counters=False)["catalog"]["voters"]
+    return ports_open_to(cluster, holder, min(voters))
 
 
 def retire_last(cluster):
@@ -108,7 +114,7 @@ def test_a_retired_nodes_key_is_refused_until_that_is_undone(make_cluster):
     probes.start(cluster, range(6))
     eventually(lambda: "has been retired" in retired.log.read_text())
     cluster.wait_ready(cluster.nodes[:5])
-    eventually(lambda: all(ports_open_to(cluster, cluster.nodes[1]).values()))
+    eventually(lambda: all(voters_ports_open_to(cluster, cluster.nodes[1]).values()))
     assert not any(ports_open_to(cluster, retired).values())
 
     assert operate(cluster, "drain", 5, "--undo") == 0
@@ -176,7 +182,7 @@ def test_retiring_a_node_that_is_already_removed_revokes_its_key(make_cluster, c
     cluster = make_cluster(6, down_after_seconds=3)
     gone = retire_last(cluster)
     assert operate(cluster, "drain", 5, "--undo") == 0
-    eventually(lambda: all(ports_open_to(cluster, gone).values()))
+    eventually(lambda: all(voters_ports_open_to(cluster, gone).values()))
 
     assert operate(cluster, command, 5) == 0
     eventually(lambda: not any(ports_open_to(cluster, gone).values()))
@@ -191,7 +197,7 @@ def test_a_late_try_of_a_removal_spares_the_key_that_was_taken_back(make_cluster
         assert operate(cluster, "drain", 5, "--undo") == 0
         with pytest.raises(ConflictError, match="the opposite was ordered"):
             db.gateways.write(*held_up.call_args.args)
-    eventually(lambda: all(ports_open_to(cluster, back).values()))
+    eventually(lambda: all(voters_ports_open_to(cluster, back).values()))
 
 
 def test_a_node_that_was_removed_while_it_hung_stops_when_it_wakes(make_cluster):
@@ -231,7 +237,7 @@ def test_a_key_that_was_retired_after_the_backup_stays_refused(make_cluster, tmp
     eventually(lambda: has_recovered(cluster, "node 5 does not answer" if lost == "memo" else None))
     eventually(lambda: state_of_last(cluster) == ("down" if lost == "memo" else None))
     eventually(lambda: not any(ports_open_to(cluster, retired).values()))
-    assert all(ports_open_to(cluster, cluster.nodes[1]).values())
+    assert all(voters_ports_open_to(cluster, cluster.nodes[1]).values())
 
     assert operate(cluster, "drain", 5, "--undo") == 0
     retired.stop()
@@ -252,7 +258,7 @@ def test_an_old_book_of_keys_does_not_lock_out_a_node_that_was_taken_back(make_c
     probes.start(cluster, range(6))
     cluster.wait_ready(cluster.nodes)
     eventually(lambda: has_recovered(cluster))
-    eventually(lambda: all(ports_open_to(cluster, back).values()))
+    eventually(lambda: all(voters_ports_open_to(cluster, back).values()))
 
 
 @pytest.mark.parametrize("known_from", ["the other nodes", "its certificate", "its next start"])
@@ -284,7 +290,7 @@ def test_a_node_that_was_taken_back_after_the_backup_can_join_the_recovery_late(
 
     restore_without_last(cluster, tmp_path / "backup")
     eventually(lambda: any("node 5 does not answer" in doubt for doubt in recovery_of(cluster)["doubts"]))
-    eventually(lambda: all(ports_open_to(cluster, back).values()))
+    eventually(lambda: all(voters_ports_open_to(cluster, back).values()))
     back.start()
     cluster.wait_ready([back])
     eventually(lambda: has_recovered(cluster))
@@ -292,7 +298,7 @@ def test_a_node_that_was_taken_back_after_the_backup_can_join_the_recovery_late(
     back.stop()
     back.start()
     cluster.wait_ready([back])
-    assert all(ports_open_to(cluster, back).values())
+    assert all(voters_ports_open_to(cluster, back).values())
 
 
 def test_a_retired_machine_does_not_hold_up_the_removal_of_a_user(make_cluster):
