@@ -373,6 +373,10 @@ def test_a_review_that_the_old_release_left_open_can_be_agreed(programs, tmp_pat
                 config = node.folder / "node.toml"
                 write_toml(config, read_toml(config) | {"disks": ["data", "shelf"]})
             eventually(lambda: "main.late-" in str(db.status()["restore"]["doubts"]), PATIENCE)
+            # The restore has left it at an outgrown level, which is not raised while it runs.
+            restart(machines[4], programs[NEW])
+            eventually(lambda: "can't serve" in cluster.nodes[4].log.read_text(), PATIENCE)
+            assert db.through(0).status()["upgrade"]["finalised"] != OLD
         cluster.down()
         for machine in machines:
             machine.program = programs[NEW]
