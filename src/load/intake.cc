@@ -23,6 +23,8 @@ constexpr size_t kSegmentTasks = 16;
 
 // What the runs that the upload seems to have moved on from may hold in memory together.
 constexpr size_t kIdleBufferBytes = 96 << 20;
+// Fewer rows would make a poor segment.
+constexpr size_t kBytesWithoutPlace = 4 << 20;
 
 std::map<uint32_t, uint64_t> records_digests(const Table& events, std::span<const uint64_t> prints) {
   std::map<uint32_t, uint64_t> by_run;
@@ -203,16 +205,26 @@ void Intake::gather(Table events, Table saved, const UploadedRun& part, const He
 
   buffered_bytes_ -= run.writer.buffered_bytes();
   if (run.buffering) buffering_.erase(*run.buffering);
-  while (buffered_bytes_ > kIdleBufferBytes) {
+  flush_down_to(kIdleBufferBytes);
+  run.writer.add(std::move(events), records, std::move(saved));
+  run.buffering = buffering_.insert(buffering_.end(), &run);
+  buffered_bytes_ += run.writer.buffered_bytes();
+}
+
+void Intake::flush_down_to(size_t bytes) {
+  while (buffered_bytes_ > bytes) {
     Run& idle = *buffering_.front();
     buffering_.pop_front();
     idle.buffering.reset();
     buffered_bytes_ -= idle.writer.buffered_bytes();
     idle.writer.flush();
   }
-  run.writer.add(std::move(events), records, std::move(saved));
-  run.buffering = buffering_.insert(buffering_.end(), &run);
-  buffered_bytes_ += run.writer.buffered_bytes();
+}
+
+void Intake::empty_buffers() {
+  batches_.drain();
+  flush_down_to(kBytesWithoutPlace);
+  segments_.drain();
 }
 
 Uploaded Intake::finish() {

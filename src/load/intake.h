@@ -49,6 +49,8 @@ class Intake {
   // `saved` is from derive_with_saved_times().
   void add(Batch batch, Table saved = {});
   Uploaded finish();
+  // Stores what it holds in memory, unless that is little. More batches may follow.
+  void empty_buffers();
 
   // Only for a dry run.
   const ColumnRanges& ranges() const { return ranges_; }
@@ -73,6 +75,7 @@ class Intake {
   void submit(Table table, std::optional<RawColumn> raw, Table saved = {});
   Prepared prepare(Table table, const std::optional<RawColumn>& raw, Table saved, uint64_t first_row) const;
   void gather(Table events, Table saved, const UploadedRun& part, const HeldRecords& records);
+  void flush_down_to(size_t bytes);
   Run& run_for(uint32_t number);
 
   Context& context_;

@@ -232,9 +232,7 @@ void log_old_findings(Context& context) {
     view.scan<pb::Numbering>(key::kNumberings,
                              [&](const std::string& key, const auto&) { runs.insert(run_in(key)); });
     if (runs.empty()) return;
-    view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
-      datasets.push_back(key.substr(key::kHeads.size()));
-    });
+    datasets = dataset_names(view);
   }
   for (const std::string& dataset : datasets) {
     std::map<VersionId, pb::Finding> found;

@@ -18,7 +18,6 @@
 namespace corrow::dataset {
 namespace {
 
-constexpr Duration kLongestWaitForSlot = 5s;
 constexpr Duration kKeepSparesFor = 5s;
 constexpr Duration kKeepSparesUnderLoadFor = 1min;  // A slow machine may take that long for a segment.
 
@@ -33,24 +32,47 @@ uint64_t load_bytes(const DatasetOptions& options) {
 }
 
 // Calls `take` with each batch on another thread, so that the stream flows on while a segment is encoded.
-void receive(const Upload& upload, const std::function<void(Batch)>& take) {
+// That thread also gives the place up when it is another user's turn, even if the client is silent.
+void receive(const Upload& upload, Places::Place& place, Intake& intake,
+             const std::function<void(Batch)>& take) {
   constexpr size_t kMostWaiting = 256;
   constexpr size_t kWaitingBytesForEachCore = 8 << 20;
-  bool failed = false;
-  ThreadPool thread(1);
-  TaskWindow waiting(thread, kMostWaiting, std::min(core_count(), 8U) * kWaitingBytesForEachCore);
-  while (std::optional<Batch> batch = upload()) {
-    const size_t bytes = batch->table.bytes() + (batch->raw ? raw_bytes(batch->raw->records) : 0);
-    waiting.submit(
-        bytes,
-        [&, batch = *std::move(batch)]() mutable {
-          if (std::exchange(failed, true)) return false;
-          take(std::move(batch));
-          return failed = false;
-        },
-        [](bool) {});
+  std::exception_ptr failure;
+  const auto unless_failed = [&](const auto& step) {
+    try {
+      if (!failure) step();
+    } catch (...) {
+      failure = std::current_exception();
+    }
+  };
+  {
+    ThreadPool thread(1);
+    TaskWindow waiting(thread, kMostWaiting, std::min(core_count(), 8U) * kWaitingBytesForEachCore);
+    const auto asking = place.when_wanted([&] {
+      thread.post([&] {
+        unless_failed([&] { intake.empty_buffers(); });
+        place.give_up();
+      });
+    });
+    while (std::optional<Batch> batch = upload()) {
+      const size_t bytes = batch->table.bytes() + (batch->raw ? raw_bytes(batch->raw->records) : 0);
+      waiting.submit(
+          bytes,
+          [&, batch = *std::move(batch)]() mutable {
+            unless_failed([&] {
+              place.retake();
+              take(std::move(batch));
+            });
+            return failure;
+          },
+          [](const std::exception_ptr& error) {
+            if (error) std::rethrow_exception(error);
+          });
+    }
+    waiting.drain();
   }
-  waiting.drain();
+  if (failure) std::rethrow_exception(failure);
+  place.retake();
 }
 
 // The key "runs" of a survey's answer, and "beside" of a request.
@@ -112,20 +134,11 @@ void refuse_keys_from_rows(const Key& key, const expr::Derivation& derivation) {
 Loads::Loads(Context& context, Stagings& stagings)
     : context_(context),
       stagings_(stagings),
-      slots_(std::clamp<ptrdiff_t>(load_bytes(context.options) / kBytesForEachLoad, 1, kMostLoads)),
+      places_(std::clamp<size_t>(load_bytes(context.options) / kBytesForEachLoad, 1, kMostLoads)),
       memory_{MemoryBudget(load_bytes(context.options) / 3)} {}
 
-std::shared_ptr<void> Loads::take_slot() {
-  if (!slots_.try_acquire_for(kLongestWaitForSlot)) fail(Fault::kRetry, "this node is busy with other loads");
-  ++running_;
-  return {nullptr, [this](void*) {
-            --running_;
-            slots_.release();
-          }};
-}
-
 void Loads::upkeep() {
-  const Duration longest = running_ > 0 ? kKeepSparesUnderLoadFor : kKeepSparesFor;
+  const Duration longest = places_.is_any_taken() ? kKeepSparesUnderLoadFor : kKeepSparesFor;
   memory_.rows.expire(longest);
   memory_.segments.expire(longest);
 }
@@ -145,7 +158,7 @@ Json Loads::trim(const Caller& caller, const Json& request) {
   return write_or_repeat(context_, request, [&](bool is_repeat) {
     if (is_repeat) return repeat_trim(context_, request);
     if (caller.quota > 0) {
-      const auto slot = take_slot();
+      const Places::Place place(places_, caller);
       check_live_trim(context_, caller, request);
     }
     Trimming trimming = plan_trim(context_, request);
@@ -158,10 +171,10 @@ Json Loads::store(const Caller& caller, const Json& request, const Upload& uploa
                   Encoder* encoder, const std::function<void(Batch&)>& prepare,
                   const std::function<Json(Staging&, const Uploaded&, ThreadPool&)>& publish,
                   Replaced replaced) {
-  const auto slot = take_slot();
+  Places::Place place(places_, caller);
   Staging staging(stagings_, caller, dataset_of(request), receipt_key_of(request));
   Intake intake(context_, pool_, memory_, staging, /*dry_run=*/is_repeat, std::move(replaced), encoder);
-  receive(upload, [&](Batch batch) {
+  receive(upload, place, intake, [&](Batch batch) {
     prepare(batch);
     intake.add(std::move(batch));
     caller.working();
@@ -195,7 +208,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
                          flag_of(request, "pointers"),
                          is_repeat && !dry_run};
   const std::optional<Nanos> time_step = optional_time_of(request, "time_step");
-  const auto slot = take_slot();
+  Places::Place place(places_, caller);
 
   context_.catalog.sync();
   if (!base) base = context_.tables.latest(context_.catalog.view(), load.dataset);
@@ -227,7 +240,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
     }
     return *stores_saved_time;
   };
-  receive(upload, [&](Batch batch) {
+  receive(upload, place, intake, [&](Batch batch) {
     Table saved;
     if (reprocess && !are_known) {
       saved = derive_with_saved_times(derivation, batch, !steps.empty(), is_stored);

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <semaphore>
-
 #include "load/intake.h"
+#include "load/places.h"
 
 namespace corrow::dataset {
 
@@ -24,7 +23,6 @@ class Loads {
   void upkeep();
 
  private:
-  std::shared_ptr<void> take_slot();
   // `base` is the table whose runs are replaced; by default the latest.
   Json run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess, bool is_repeat,
            std::shared_ptr<const RunTable> base = nullptr);
@@ -32,8 +30,7 @@ class Loads {
   Context& context_;
   Stagings& stagings_;
   // Two thirds of `load_bytes` go to the loads' own buffers, which bounds their number. They share the rest.
-  std::counting_semaphore<> slots_;
-  std::atomic<int> running_ = 0;
+  Places places_;
   LoadMemory memory_;
   // Workers spend much of their time waiting for disks on other machines.
   ThreadPool pool_{16 + core_count()};

@@ -8,6 +8,7 @@
 #include "snapshots/readers.h"
 #include "snapshots/run_histories.h"
 #include "snapshots/shared_records.h"
+#include "snapshots/size_bounds.h"
 #include "snapshots/writer_clocks.h"
 
 namespace corrow::dataset {
@@ -27,6 +28,7 @@ struct Context {
   mutable std::atomic<Nanos> last_present = kNoWatermark;
   mutable WriterClocks writer_clocks;
   SharedRecords shared_records;
+  SizeBounds size_bounds{};
   std::mutex noting;  // Held while changes are noted, so that those who wait share the next note.
 
   // How long this node leaves another's unfinished work alone. Each waits a different time, or all would step

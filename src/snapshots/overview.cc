@@ -83,10 +83,7 @@ std::map<uint64_t, std::vector<Json>> tag_entries(const CatalogView& view, const
 Json list_datasets(Context& context, const Caller& caller) {
   context.catalog.sync();
   require_recovered(context.catalog.view());
-  std::vector<std::string> names;
-  context.catalog.view().scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
-    names.push_back(key.substr(key::kHeads.size()));
-  });
+  const std::vector<std::string> names = dataset_names(context.catalog.view());
   Json datasets = Json::array();
   for (const std::string& name : names) {
     with_usage(context, [&] {

@@ -169,6 +169,15 @@ const RunTable::Entry* RunTable::find(uint32_t run) const {
   return found != closed.end() && found->id.run == run ? &*found : nullptr;
 }
 
+std::vector<std::string> dataset_names(const CatalogView& view) {
+  std::vector<std::string> names;
+  for (const auto& head : view.from(key::kHeads)) {
+    if (!head->key().starts_with(key::kHeads)) break;
+    names.emplace_back(head->key().substr(key::kHeads.size()));
+  }
+  return names;
+}
+
 uint64_t latest_revision(const CatalogView& view, const std::string& dataset) {
   const auto head = view.get<pb::Head>(key::head(dataset));
   if (head && head->format() > kFormat) {

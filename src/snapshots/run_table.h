@@ -89,6 +89,9 @@ RunTable replay(const CatalogView& view, const std::string& dataset, const RunTa
 // That table as readers have it: without what an unfinished import has changed.
 RunTable for_readers(RunTable table);
 
+// Of all that have ever had a change, and of published names too. In order.
+std::vector<std::string> dataset_names(const CatalogView& view);
+
 // 0 if there is no such dataset.
 uint64_t latest_revision(const CatalogView& view, const std::string& dataset);
 

@@ -282,35 +282,50 @@ Json Snapshots::tags(const Json& request) {
   return {{"tags", std::move(tags)}};
 }
 
+// This and the next take a view for each dataset, so that thousands hold up no commit.
 std::vector<std::shared_ptr<const Timeline>> Snapshots::latest_seen() {
   std::vector<std::shared_ptr<const Timeline>> timelines;
-  const CatalogView view = context_.catalog.view();
-  view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
-    const std::string name = key.substr(key::kHeads.size());
-    if (context_.tables.latest(view, name)->is_published) return;
-    if (const auto latest = find(view, name, std::string(kLatest));
-        latest && !an_addition_in(view, *latest->table))
-      timelines.push_back(latest->timeline);
-  });
+  const std::vector<std::string> names = dataset_names(context_.catalog.view());
+  for (const std::string& name : names) {
+    const CatalogView view = context_.catalog.view();
+    if (const auto table = context_.tables.latest(view, name);
+        table->is_published || an_addition_in(view, *table))
+      continue;
+    if (const auto latest = find(view, name, std::string(kLatest))) timelines.push_back(latest->timeline);
+  }
   return timelines;
 }
 
 Json Snapshots::status() {
   Json datasets = Json::array();
-  const CatalogView view = context_.catalog.view();
-  view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
-    const std::string name = key.substr(key::kHeads.size());
-    if (const auto table = context_.tables.latest(view, name); !table->exists() || table->is_published)
-      return;
-    const Snapshot latest = find(view, name, std::string(kLatest)).value();
-    datasets.push_back({{"name", name},
-                        {"watermark", latest.timeline->watermark},
-                        {"runs", latest.timeline->runs.size()},
-                        {"rows", events_in(view, latest)},
-                        {"segments", latest.timeline->segments.size()},
-                        {"live_run", latest.table->live ? Json(latest.table->live->id.run) : Json()}});
-  });
+  const std::vector<std::string> names = dataset_names(context_.catalog.view());
+  for (const std::string& name : names) {
+    const CatalogView view = context_.catalog.view();
+    if (const auto table = context_.tables.latest(view, name); table->exists() && !table->is_published)
+      datasets.push_back(summary(view, name, *table));
+  }
   return datasets;
+}
+
+// It is kept, since the timelines of all friends together would not be.
+Json Snapshots::summary(const CatalogView& view, const std::string& dataset, const RunTable& table) {
+  const Record* layout = view.find(key::layout(dataset));
+  const std::tuple of(current_snapshot(view, table), rewrites_of(view, dataset, context_.old_segments),
+                      layout != nullptr ? layout->changed() : 0);
+  std::unique_lock lock(mutex_);
+  if (const auto known = summaries_.find(dataset); known != summaries_.end() && known->second.of == of)
+    return known->second.text;
+  lock.unlock();
+  const Snapshot latest = find(view, dataset, std::string(kLatest)).value();
+  Json text = {{"name", dataset},
+               {"watermark", latest.timeline->watermark},
+               {"runs", latest.timeline->runs.size()},
+               {"rows", events_in(view, latest)},
+               {"segments", latest.timeline->segments.size()},
+               {"live_run", latest.table->live ? Json(latest.table->live->id.run) : Json()}};
+  lock.lock();
+  if (!pending_recovery(view)) summaries_[dataset] = {of, text};
+  return text;
 }
 
 Json written(const CatalogView& view, const RunTable& table) {

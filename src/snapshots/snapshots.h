@@ -28,8 +28,17 @@ class Snapshots {
   std::optional<Snapshot> find(const CatalogView& view, const std::string& dataset, const std::string& name);
   std::optional<Snapshot> find_soon(const std::string& dataset, const std::string& name);
 
+  Json summary(const CatalogView& view, const std::string& dataset, const RunTable& table);
+
+  struct Summary {
+    std::tuple<SnapshotId, Rewrites, Kv::Revision> of;  // The last is when a compaction last moved rows.
+    Json text;
+  };
+
   Context& context_;
   Timelines timelines_;
+  std::mutex mutex_;  // Taken after a view.
+  std::map<std::string, Summary> summaries_;
 };
 
 // The answer to a write that `table` holds.

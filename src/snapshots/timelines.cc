@@ -10,8 +10,8 @@
 namespace corrow::dataset {
 namespace {
 
-// Bounds their number, since the cache is searched in order.
-constexpr size_t kLeastClosedBytes = 64 << 10;
+constexpr size_t kLeastClosedBytes = 4 << 10;
+constexpr size_t kNearRevisions = 8;  // On either side, of which one may serve to make another.
 
 bool has_schema(const pb::Version& version, const Schema& schema) {
   return std::ranges::equal(
@@ -153,9 +153,14 @@ void lay_out_closed(const CatalogView& view, ClosedRuns& closed, const ClosedRun
 
 }  // namespace
 
-Timelines::Closed Timelines::known_closed(uint64_t secret, Rewrites seen) {
+Rewrites rewrites_of(const CatalogView& view, const std::string& dataset, OldSegments& old_segments) {
+  const auto layout = view.get<pb::Layout>(key::layout(dataset));
+  return {layout ? layout->closed_merges() : 0, old_segments.converted()};
+}
+
+Timelines::Closed Timelines::known_closed(const ClosedKey& key, Rewrites seen) {
   std::lock_guard lock(mutex_);
-  const Closed known = closed_.find(secret).value_or(nullptr);
+  const Closed known = closed_.find(key).value_or(nullptr);
   return known && known->seen == seen ? known : nullptr;
 }
 
@@ -172,12 +177,12 @@ std::shared_ptr<const RunTable> Timelines::table_at(const CatalogView& view, con
 Timelines::Closed Timelines::make_closed(const CatalogView& view, const std::string& dataset,
                                          const SnapshotId& id, uint64_t secret, Rewrites seen) {
   std::lock_guard turn(making_);
-  if (Closed known = known_closed(secret, seen)) return known;
+  const ClosedKey key{dataset, id.revision, secret};
+  if (Closed known = known_closed(key, seen)) return known;
   std::unique_lock lock(mutex_);
-  auto nearest = closed_.values() |
-                 std::views::filter([&](const Closed& known) { return known->dataset == dataset; }) |
-                 std::ranges::to<std::vector>();
+  std::vector<Closed> nearest = closed_.around(key, kNearRevisions);
   lock.unlock();
+  std::erase_if(nearest, [&](const Closed& known) { return known->dataset != dataset; });
   std::ranges::sort(nearest, {}, [&](const Closed& known) {
     return std::abs(static_cast<int64_t>(known->table->revision - id.revision));
   });
@@ -191,7 +196,7 @@ Timelines::Closed Timelines::make_closed(const CatalogView& view, const std::str
   const ClosedRuns nothing{.table = std::make_shared<RunTable>()};
   lay_out_closed(view, *closed, known == nearest.end() ? nothing : **known);
   lock.lock();
-  closed_.insert(secret, closed, closed->own_bytes);
+  closed_.insert(key, closed, closed->own_bytes);
   return closed;
 }
 
@@ -199,13 +204,12 @@ std::optional<Snapshot> Timelines::find(const CatalogView& view, const std::stri
                                         const SnapshotId& id) {
   const auto change = view.get<pb::Change>(key::change(dataset, id.revision));
   if (!change) return std::nullopt;
-  const auto stored_layout = view.get<pb::Layout>(key::layout(dataset));
-  const pb::Layout& layout = stored_layout ? *stored_layout : pb::Layout::default_instance();
-  const Rewrites seen{layout.closed_merges(), old_segments_.converted()};
-  const WholeKey key{change->secret(), id, seen, layout.live_merges()};
+  const auto layout = view.get<pb::Layout>(key::layout(dataset));
+  const Rewrites seen = rewrites_of(view, dataset, old_segments_);
+  const WholeKey key{change->secret(), id, seen, layout ? layout->live_merges() : 0};
 
   // Looked up even if the whole is known, so that it counts as used.
-  Closed closed = known_closed(change->secret(), seen);
+  Closed closed = known_closed({dataset, id.revision, change->secret()}, seen);
   std::unique_lock lock(mutex_);
   if (auto known = whole_.find(key)) return known;
   lock.unlock();

@@ -21,6 +21,7 @@ struct Rewrites {
   uint64_t conversions = 0;
   auto operator<=>(const Rewrites&) const = default;
 };
+Rewrites rewrites_of(const CatalogView& view, const std::string& dataset, OldSegments& old_segments);
 
 // The closed runs of one revision, as a timeline.
 struct ClosedRuns {
@@ -48,9 +49,10 @@ class Timelines {
   using Closed = std::shared_ptr<const ClosedRuns>;
   // The secret of the revision, the id, the rewrites, and the count of compactions of the live run.
   using WholeKey = std::tuple<uint64_t, SnapshotId, Rewrites, uint64_t>;
+  using ClosedKey = std::tuple<std::string, uint64_t, uint64_t>;  // The dataset, a revision and its secret.
   static constexpr size_t kClosedBytes = 128 << 20;
 
-  Closed known_closed(uint64_t secret, Rewrites seen);
+  Closed known_closed(const ClosedKey& key, Rewrites seen);
   // Null if `view` does not hold that snapshot.
   Closed make_closed(const CatalogView& view, const std::string& dataset, const SnapshotId& id,
                      uint64_t secret, Rewrites seen);
@@ -61,8 +63,8 @@ class Timelines {
   OldSegments& old_segments_;
   std::mutex making_;  // One at a time, since many calls want the same. Taken before `mutex_`.
   std::mutex mutex_;   // Only for the caches.
-  RecentlyUsed<uint64_t, Closed> closed_{kClosedBytes};  // By the secret of the revision.
-  RecentlyUsed<WholeKey, Snapshot> whole_{16};           // Quickly made again.
+  RecentlyUsed<ClosedKey, Closed> closed_{kClosedBytes};
+  RecentlyUsed<WholeKey, Snapshot> whole_{16};  // Quickly made again.
 };
 
 }  // namespace corrow::dataset

@@ -93,14 +93,29 @@ class Tally {
   std::vector<SharedRecords::Versions> uncounted_;
 };
 
+std::vector<std::string> owned_by(const CatalogView& view, const Caller& caller) {
+  std::vector<std::string> names = dataset_names(view);
+  std::erase_if(names, [&](const std::string& name) { return !owns(caller, name); });
+  return names;
+}
+
+uint64_t size_bound(Context& context, const CatalogView& view, const std::string& dataset) {
+  const auto table = context.tables.latest(view, dataset);
+  return context.size_bounds.of(view, dataset, *table, rewrites_of(view, dataset, context.old_segments), [&] {
+    const Lifetimes lifetimes(view, dataset);
+    std::set<VersionId> closed = lifetimes.kept(view);
+    if (table->live) closed.erase(table->live->id);
+    Tally tally(context, view);
+    tally.add(lifetimes, closed);
+    return tally.most_bytes();
+  });
+}
+
 // As if `runs` were in the table of `dataset`.
 Tally tally_owned(const Context& context, const CatalogView& view, const Caller& caller,
                   const std::string& dataset = "", std::span<const pb::Change::Run> runs = {}) {
-  std::set<std::string> names;
+  std::set names(std::from_range, owned_by(view, caller));
   if (!runs.empty()) names.insert(dataset);
-  view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
-    if (std::string name = key.substr(key::kHeads.size()); owns(caller, name)) names.insert(std::move(name));
-  });
   Tally tally(context, view);
   for (const std::string& name : names) {
     Lifetimes lifetimes(view, name);
@@ -145,15 +160,22 @@ uint64_t bytes_owned(const Context& context, const CatalogView& view, const Call
   return tally_owned(context, view, caller).exact().bytes();
 }
 
-void check_quota(const Context& context, const CatalogView& view, const Caller& caller,
-                 const std::string& dataset, std::span<const pb::Change::Run> runs) {
+void check_quota(Context& context, const CatalogView& view, const Caller& caller, const std::string& dataset,
+                 std::span<const pb::Change::Run> runs) {
   if (caller.quota == 0) return;
+  std::set names(std::from_range, owned_by(view, caller));
+  if (!runs.empty()) names.insert(dataset);
+  uint64_t most = 0;
+  for (const std::string& name : names) most += size_bound(context, view, name);
+  for (const pb::Change::Run& run : runs) most += bytes_alone(view, {run.write(), run.run()});
+  if (most <= caller.quota) return;
+  for (const std::string& name : names) context.size_bounds.forget(name);
   const Tally tally = tally_owned(context, view, caller, dataset, runs);
   if (tally.most_bytes() > caller.quota) require_quota(caller, tally.exact().bytes());
 }
 
-void charge(const Context& context, Transaction& transaction, const Caller& caller,
-            const std::string& dataset, uint64_t write, std::span<const pb::Change::Run> runs) {
+void charge(Context& context, Transaction& transaction, const Caller& caller, const std::string& dataset,
+            uint64_t write, std::span<const pb::Change::Run> runs) {
   if (caller.quota == 0) return;
   // So that no two of the user's writes, in whatever datasets, count on the same room.
   put_receipt(transaction, "charge/" + caller.user, write);

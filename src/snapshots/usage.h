@@ -34,12 +34,12 @@ uint64_t bytes_owned(const Context& context, const CatalogView& view, const Call
 
 // Throws kConflict if that is above the caller's quota, once `runs` are in the dataset's table. Their
 // versions are saved.
-void check_quota(const Context& context, const CatalogView& view, const Caller& caller,
-                 const std::string& dataset, std::span<const pb::Change::Run> runs = {});
+void check_quota(Context& context, const CatalogView& view, const Caller& caller, const std::string& dataset,
+                 std::span<const pb::Change::Run> runs = {});
 
 // The same for the transaction in which `write` saves something. It commits only if no other has been charged
 // to the caller meanwhile.
-void charge(const Context& context, Transaction& transaction, const Caller& caller,
-            const std::string& dataset, uint64_t write, std::span<const pb::Change::Run> runs = {});
+void charge(Context& context, Transaction& transaction, const Caller& caller, const std::string& dataset,
+            uint64_t write, std::span<const pb::Change::Run> runs = {});
 
 }  // namespace corrow::dataset

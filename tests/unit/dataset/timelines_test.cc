@@ -14,7 +14,8 @@ namespace {
 class BareDataset {
  public:
   // Its place in time is not that of its number. With no segments the run is deleted.
-  void put_runs(uint32_t first, uint32_t count, std::optional<int> segments, uint32_t rows, bool wide) {
+  void put_runs(uint32_t first, uint32_t count, std::optional<int> segments, uint32_t rows, bool wide,
+                const std::string& dataset = "main") {
     pb::Change change;
     change.set_secret(random_id());
     std::vector<Kv::Change> records;
@@ -37,18 +38,18 @@ class BareDataset {
       }
     }
     pb::Head head;
-    head.set_revision(++revision_);
-    records.push_back({key::change("main", revision_), change.SerializeAsString()});
-    records.push_back({key::head("main"), head.SerializeAsString()});
+    head.set_revision(++revisions_[dataset]);
+    records.push_back({key::change(dataset, head.revision()), change.SerializeAsString()});
+    records.push_back({key::head(dataset), head.SerializeAsString()});
     kv_.commit({}, records);
     catalog.sync();
     const CatalogView view = catalog.view();
-    snapshots.push_back(current_snapshot(view, *tables.latest(view, "main")));
+    snapshots.push_back(current_snapshot(view, *tables.latest(view, dataset)));
   }
 
  private:
   MemoryKv kv_;
-  uint64_t revision_ = 0;
+  std::map<std::string, uint64_t> revisions_;
   std::map<uint32_t, uint32_t> versions_;
 
  public:
@@ -103,6 +104,24 @@ TEST(Timelines, AReprocessingThatKeepsItsRowsSharesTheRunsAfterIt) {
   const Snapshot after = timelines.find(view, "main", records.snapshots[1]).value();
   EXPECT_EQ(&before.timeline->runs[1500], &after.timeline->runs[1500]);
   EXPECT_EQ(&before.timeline->segments[500], &after.timeline->segments[500]);
+}
+
+TEST(Timelines, ThoseOfThousandsOfSmallDatasetsAreAllKept) {
+  constexpr size_t kDatasets = 2500;
+  BareDataset records;
+  for (size_t number = 0; number < kDatasets; ++number)
+    records.put_runs(0, 1, 1, 7, false, std::to_string(number));
+  const CatalogView view = records.catalog.view();
+  Timelines timelines(records.tables, records.old_segments);
+  const auto schema_in = [&](size_t number) {
+    return timelines.find(view, std::to_string(number), records.snapshots[number])
+        .value()
+        .timeline->runs[0]
+        .schema;
+  };
+  const auto first = schema_in(0);
+  for (size_t number = 1; number < kDatasets; ++number) schema_in(number);
+  EXPECT_EQ(schema_in(0), first);
 }
 
 }  // namespace
