@@ -25,6 +25,7 @@ bool LeadTimer::finds_slow(NodeId self, NodeId leader, std::vector<NodeId> voter
   if (std::exchange(leader_, leader) != leader) {
     const bool was_lasting = Clock::now() - std::exchange(leading_since_, Clock::now()) > 2 * kLongestGrace;
     grace_ = was_lasting ? kShortestGrace : std::clamp(4 * grace_, kShortestGrace, kLongestGrace);
+    late_ = early_ = 0;
   }
   std::erase(voters, leader);
   std::ranges::sort(voters, {}, [&](NodeId node) { return std::pair(node < leader, node); });
@@ -33,18 +34,20 @@ bool LeadTimer::finds_slow(NodeId self, NodeId leader, std::vector<NodeId> voter
   if (!is_timer || voters.empty() || Clock::now() < leading_since_ + grace_) return false;
 
   const Duration harmless = client_.election_timeout() / 20;
-  int late = 0;
-  for (int early = 0; late < kLateAnswers && early < (late > 0 ? kLateAnswers : 1);) {
-    const Duration took = time_answer(leader);
-    // One that is cut off is left to an election. A request for its lead would land on its return, and cost
-    // the writes that are under way.
-    if (took >= client_.election_timeout()) return false;
-    // Another voter is as far away, so a slow link or core of this node's own shows in both.
-    const bool is_late =
-        took > harmless && took > kTimesSlower * time_answer(voters[comparisons_++ % voters.size()]);
-    ++(is_late ? late : early);
+  const Duration took = time_answer(leader);
+  // One that is cut off is left to an election. A request for its lead would land on its return, and cost the
+  // writes that are under way.
+  const bool is_cut_off = took >= client_.election_timeout();
+  // Another voter is as far away, so a slow link or core of this node's own shows in both.
+  if (!is_cut_off && took > harmless &&
+      took > kTimesSlower * time_answer(voters[comparisons_++ % voters.size()])) {
+    ++late_;
+  } else if (late_ > 0) {
+    ++early_;
   }
-  return late == kLateAnswers;
+  const bool is_slow = late_ == kLateAnswers;
+  if (is_slow || is_cut_off || early_ == kLateAnswers) late_ = early_ = 0;
+  return is_slow;
 }
 
 }  // namespace corrow::etcd

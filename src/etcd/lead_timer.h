@@ -12,7 +12,7 @@ class LeadTimer {
 
   // For each step of a follower. Only the two voters after the leader time it. Where all machines are short
   // of cores any leader is slow, so each change of leader quadruples the time for which the next is left
-  // alone.
+  // alone. A step times one answer, since a single pause of a sound leader makes all those in it late.
   bool finds_slow(NodeId self, NodeId leader, std::vector<NodeId> voters);
 
  private:
@@ -23,6 +23,8 @@ class LeadTimer {
   Clock::time_point leading_since_;
   Duration grace_{};
   size_t comparisons_ = 0;
+  int late_ = 0;  // This and the next: answers since the first late one.
+  int early_ = 0;
 };
 
 }  // namespace corrow::etcd
