@@ -14,6 +14,8 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 ### Writes
 
 - [A batch that contradicted its run was acknowledged in a shared commit](shared-commit-skips-resend-check.md)
+- [After a failed append, the client's guess of the next start was wrong](failed-appends-guessed-starts.md)
+- [A delayed `vouch` covered a later renumbering](delayed-vouch.md)
 - [A refused batch came back in a restore](refused-batch-returns.md)
 - [A repair under way went on yielding after a second failure](repair-yields-at-no-tolerance.md)
 - [A reprocessing crashed nodes on recorded time that was not there](reprocessing-reads-missing-time.md)
@@ -28,6 +30,12 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 - [A reprocessing on slow disks ended with "no progress"](silent-reads-of-saved-versions.md)
 - [The analysts' processes were killed at 7 GB](clients-of-7-gb.md)
+- [Voters asked for the lead with no fault](idle-bids-for-the-lead.md)
+
+### Many users and datasets
+
+- [One owner's idle uploads stopped all loads](b94-idle-loads.md)
+- [Calls cost more with every run and dataset](b95-b96-costs-of-many.md)
 
 ### Live time: tables and cuts
 

@@ -223,7 +223,15 @@ class Database(Connection):
         """
         from corrow.loading import names
 
-        answer = self.action("vouch", run=run, since=since, key=None if key is None else names(key))
+        seen = self.read("revision", of_dataset=True).get("dataset_revision")
+        answer = self.action(
+            "vouch",
+            run=run,
+            since=since,
+            key=None if key is None else names(key),
+            dataset_revision=seen,
+            ignorable=["dataset_revision"],
+        )
         return list(answer["numbered_otherwise"])
 
     def trim(self, run: int, until: Any, *, message: str | None = None) -> Snapshot:

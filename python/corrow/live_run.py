@@ -9,7 +9,6 @@ from concurrent.futures import Future, wait
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
-from hashlib import sha256
 from itertools import count
 from statistics import median
 from typing import Any, Self
@@ -19,6 +18,7 @@ import pyarrow as pa
 from corrow import times, workers
 from corrow.connection import Connection
 from corrow.errors import ConflictError, Error, InputError
+from corrow.failed_batches import Failed, left_out
 from corrow.loading import accepting, pointing
 from corrow.snapshot import Snapshot
 from corrow.sources import ReadOptions, Steps, WidenedError, common_schema, fit, open_events
@@ -35,46 +35,10 @@ _BYTES_IN_LANE = 1 << 20
 
 
 @dataclass(frozen=True)
-class _Extent:
-    """What is remembered of a batch. One that has failed may have a wrong `until`, or wrong times."""
-
-    until: int
-    first_row: bytes | None = None  # Its digest.
-    # The events' times. None if there are no events, or only the cluster can work them out.
-    first: int | None = None
-    last: int | None = None
-
-    def start_after(self, failed: "_Extent") -> int | None:
-        """Where this batch starts if it leaves out the failed one. None if it evidently does not."""
-        if self.first_row is not None and self.first_row == failed.first_row:
-            return None
-        end = failed.until
-        if self.first is not None and failed.first is not None and failed.last is not None:
-            if self.first <= failed.first:
-                return None
-            if self.until <= end:  # The failed one's end was too late.
-                return self.first
-            if failed.last < self.first:  # Its end may have been too early.
-                end = max(end, failed.last + 1)
-        return end if end < self.until and (self.first is None or end <= self.first) else None
-
-
-@dataclass(frozen=True)
 class _Batch:
     request: Json
     schema: pa.Schema
     pieces: list[pa.RecordBatch]
-
-    def extent(self) -> _Extent:
-        pieces = [piece for piece in self.pieces if len(piece)]
-        if not pieces:
-            return _Extent(self.request["until"])
-        extent = _Extent(self.request["until"], sha256(pieces[0].take([0]).serialize()).digest())
-        has_times = all("time" in piece.column_names and piece["time"].type == pa.int64() for piece in pieces)
-        if self.request.get("set") or not has_times:
-            return extent
-        stamps = pa.chunked_array([piece["time"] for piece in pieces]).drop_null().to_numpy()
-        return replace(extent, first=int(stamps.min()), last=int(stamps.max())) if len(stamps) else extent
 
 
 @dataclass(frozen=True)
@@ -120,7 +84,7 @@ class LiveRun:
         self._in_flight: deque[_InFlight] = deque()  # The oldest first.
         self._failure: BaseException | None = None  # The first, of a submitted batch.
         self._failed_until: float = math.inf  # The end of the earliest that failed.
-        self._dropped: list[_Extent] = []  # Each `append` that has failed and that no batch has passed.
+        self._dropped: list[Failed] = []  # Each `append` that has failed and that no batch has passed.
         self._last_until: int | None = None  # Of the batch that was acknowledged last.
         self._last_saved = 0.0  # By time.monotonic.
         self._transfer, self._places = Transfer(_MOST_IN_FLIGHT), count()
@@ -143,11 +107,15 @@ class LiveRun:
         try:
             self.flush()
             batch = self._read(events, until, since, set, **options)
-            return self._save(batch, self.watermark, self._share(batch), lane=0)
+            batch, later = self._after_failures(batch)
+            saved = self._save(batch, self.watermark, self._share(batch), lane=0)
+            self._dropped = later
+            return saved
         except BaseException:
             if since is not None or (batch.pieces if batch else events is not None):
                 with suppress(InputError):
-                    self._dropped.append(batch.extent() if batch else _Extent(times.instant(until, "until")))
+                    request = batch.request if batch else {"until": times.instant(until, "until")}
+                    self._dropped.append(Failed.of(request, batch.pieces if batch else []))
             raise
 
     def submit(
@@ -161,7 +129,8 @@ class LiveRun:
         if self._failure:
             raise self._failure
         try:
-            return self._start(self._read(events, until, since, set, **options))
+            batch, self._dropped = self._after_failures(self._read(events, until, since, set, **options))
+            return self._start(batch)
         except BaseException as error:
             interrupted = Error(
                 f"a submit was interrupted: open run {self.run} again, and go on from its watermark"
@@ -246,19 +215,17 @@ class LiveRun:
     def _share(self, batch: _Batch) -> Share:
         return Share(self._transfer, next(self._places), sum(piece.nbytes for piece in batch.pieces))
 
-    def _save(self, batch: _Batch, after: int | None, share: Share, lane: int) -> Snapshot:
-        """A batch starts where a failed one ended, unless the cluster finds that it has earlier events."""
-        starts: set[int] = set()
-        if self._dropped and after is not None and "since" not in batch.request:
-            starts = {at for at in map(batch.extent().start_after, self._dropped) if at and at > after}
-        for since in sorted(starts, reverse=True):
-            with suppress(InputError):
-                return self._send(
-                    replace(batch, request=batch.request | {"since": since}), after, share, lane
-                )
-        return self._send(batch, after, share, lane)
+    def _after_failures(self, batch: _Batch) -> tuple[_Batch, list[Failed]]:
+        """The batch as it is to be sent, and the failures that still matter once it is saved."""
+        request = batch.request
+        if self.watermark is not None and request["until"] <= self.watermark:
+            return batch, self._dropped
+        end, later = left_out(self._dropped, request["until"], batch.pieces)
+        if end is not None:
+            request = request | {"left_out": end, "ignorable": [*request.get("ignorable", ()), "left_out"]}
+        return replace(batch, request=request), later
 
-    def _send(self, batch: _Batch, after: int | None, share: Share, lane: int) -> Snapshot:
+    def _save(self, batch: _Batch, after: int | None, share: Share, lane: int) -> Snapshot:
         if "since" in batch.request and (batch.request["since"], after) == (self._last_until, self.watermark):
             after = self._last_until  # Where saved time is sent again, this shows that `since` means no gap.
         request = batch.request if after is None else batch.request | {"after": after}
@@ -298,9 +265,6 @@ class LiveRun:
         until = batch.request["until"]
         with self._lock:
             self._last_until, self._last_saved = until, time.monotonic()
-            self._dropped = [
-                each for each in self._dropped if each.until > until and (each.first or until) >= until
-            ]
             self.watermark = until if self.watermark is None else max(self.watermark, until)
             if share.size < _BYTES_IN_LANE and self._pace.calls_for_a_move(began):
                 gateways.move_on()

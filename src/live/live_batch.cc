@@ -34,6 +34,7 @@ LiveBatch::LiveBatch(const Json& request, const Upload& upload, AppendMemory& me
     : who(request),
       until(time_of(request, "until")),
       since(optional_time_of(request, "since")),
+      left_out(optional_time_of(request, "left_out")),
       after(optional_time_of(request, "after")),
       present(request, who.writer + who.run),
       memory_(memory) {

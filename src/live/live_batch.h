@@ -25,7 +25,8 @@ struct LiveBatch {
   LiveWriter who;
   Nanos until;
   std::optional<Nanos> since;
-  std::optional<Nanos> after;  // The `until` of the batch before, if the writer gave it.
+  std::optional<Nanos> left_out;  // The end of a batch that has failed, and may be wrong.
+  std::optional<Nanos> after;     // The `until` of the batch before, if the writer gave it.
   Present present;
 
   Table events;  // Without addresses. It has no columns if it has no rows.

@@ -35,7 +35,8 @@ Interval step_of(const LiveBatch& batch, const pb::Version& version) {
   // After a recovery, only `after` shows that the writer's last batch has not been lost.
   const bool may_follow_a_loss =
       !batch.after && version.live().has_recovered_until() && version.live().recovered_until() == watermark;
-  if (watermark && !version.live().resumed() && !may_follow_a_loss) start = *watermark;
+  if (watermark && !version.live().resumed() && !may_follow_a_loss)
+    start = std::max(*watermark, std::min(batch.left_out.value_or(*watermark), start));
   if (length_of({start, batch.until}) > kLongestImpliedStep) {
     fail(
         Fault::kInput,

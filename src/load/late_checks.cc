@@ -16,6 +16,7 @@
 #include "snapshots/request.h"
 #include "snapshots/snapshot_id.h"
 #include "writing/notes.h"
+#include "writing/receipts.h"
 
 namespace corrow::dataset {
 namespace {
@@ -268,6 +269,11 @@ Json vouch(Context& context, const Caller& caller, const Json& request) {
   refuse_friend(context.catalog.view(), *table);
   if (table->find(run) == nullptr) fail(Fault::kInput, "dataset '{}' has no closed run {}", dataset, run);
   Numberings all = numberings_of(context, dataset, run);
+  // Asked after the versions are listed, so that a delayed try vouches for none that its user has not seen.
+  const auto now = context.tables.latest(context.catalog.view(), dataset);
+  if (now->find(run) == nullptr ||
+      now->find(run)->changed > dataset_revision_of(request).value_or(table->revision))
+    fail(Fault::kConflict, "run {} has changed during this call; look at its versions, and vouch again", run);
   const auto line = [&] {
     return std::span(std::ranges::find_last(all.versions(), uint64_t{0}, &Version::replaced));
   };

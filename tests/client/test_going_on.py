@@ -247,3 +247,70 @@ def test_a_batch_that_is_left_out_for_an_early_end_is_off(db):
             run.append(second(1)[0], second(0)[1])
         run.append(*second(2))
     assert events_and_seconds(db) == (20, pytest.approx(2.1))  # It is off up to its last event.
+
+
+def stamped(number, ahead=0):
+    """That second's batch, whose times only the cluster works out."""
+    events, until = second(number)
+    events = pa.table(events)
+    stamps = [time + ahead for time in events["time"].cast(pa.int64()).to_pylist()]
+    return events.drop_columns("time").append_column("stamp", [stamps]), until + ahead
+
+
+@pytest.mark.parametrize("heartbeat", [False, True])
+@pytest.mark.parametrize("fault", ["numbers", "clock", "end"])
+def test_a_refused_batch_is_off_whatever_was_wrong_with_it(db, fault, heartbeat):
+    day, steps = 86_400_000 * MS, {"set": {"time": "stamp * 1 ns"}}
+    events, until = stamped(1, day * (fault == "clock"))
+    if fault == "numbers":
+        events = pa.concat_tables([events, events])
+    with db.open_run(1) as run:
+        run.append(*stamped(0), **steps)
+        with pytest.raises(corrow.InputError):
+            run.append(events, until + day * (fault == "end"), **steps)
+        if heartbeat:
+            run.append(None, second(1)[1])
+        run.append(*stamped(2), **steps)
+        run.append(None, second(3)[1])
+    assert events_and_seconds(db) == (20, 3)
+
+
+def test_a_batch_that_comes_again_without_its_stray_event_keeps_its_time(db):
+    with db.open_run(1) as run:
+        run.append(*second(0))
+        with pytest.raises(corrow.Error):
+            run.append({"event": [50, 51], "time": [0, T0 + 5000 * MS]}, T0 + 6000 * MS)
+        run.append(pa.table(second(5)[0]).slice(3), T0 + 6000 * MS)
+    assert [(run["rows"], run["recorded"]) for run in db.runs()] == [(17, [[T0, T0 + 6000 * MS]])]
+
+
+def test_hours_after_a_failed_batch_still_need_since(db):
+    with db.open_run(1) as run:
+        run.append(*second(0))
+        with pytest.raises(corrow.InputError):
+            run.append(pa.concat_tables([pa.table(second(1)[0])] * 2), second(1)[1])
+        with pytest.raises(corrow.InputError, match="over an hour"):
+            run.append(*second(10_800))
+
+
+def test_a_delayed_vouch_does_not_cover_a_later_version(db, monkeypatch):
+    def version(shift):
+        events = second(0)[0]
+        return {
+            "run": [1] * 10,
+            "event": np.roll(events["event"], shift),
+            "time": events["time"],
+            "raw": [b"x"] * 10,
+        }
+
+    def delayed(name, **request):
+        monkeypatch.undo()
+        db.reprocess(version(2))
+        return db.action(name, **request)
+
+    db.load(version(0))
+    db.reprocess(version(1))
+    monkeypatch.setattr(db, "action", delayed)
+    with pytest.raises(corrow.ConflictError, match="run 1 has changed"):
+        db.vouch(1, since=1)
+    assert db.vouch(1, since=2) == [1]
