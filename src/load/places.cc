@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/error.h"
+
 namespace corrow::dataset {
 namespace {
 
