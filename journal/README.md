@@ -93,6 +93,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 
 - [scatter](decisions/scatter.md): slices, pages and cursors. **Partly superseded** by [one-measure](decisions/one-measure.md).
 - [one-measure](decisions/one-measure.md): one measure of a node's pace, homes by hash, and probation.
+- [one-line](decisions/one-line.md): dear searches wait in one line for all nodes.
 - [work-by-cost](decisions/work-by-cost.md): dealing work by what each machine has shown.
 - [large-shares](decisions/large-shares.md): overload where each node has a large share.
 - [overload](decisions/overload.md): who is refused, and who goes first. **Partly superseded** by [one-measure](decisions/one-measure.md).

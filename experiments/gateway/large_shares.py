@@ -42,10 +42,18 @@ def main():
     setup.add_arguments(parser, cores=3, entries=36e6)
     parser.set_defaults(nodes=6)
     parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("--dear-share", type=float, default=0.1, help="dear searches for each usual one")
+    parser.add_argument("--usual-window", default="10 s", help="its end, which sets their cost")
+    parser.add_argument("--dear-window", default="1.1 s", help="likewise")
+    parser.add_argument(
+        "--patience", type=float, default=45, help="seconds, after which a search is given up"
+    )
     parser.add_argument(
         "--loads", nargs="+", default=["0.6", "3", "10", "3+dear"], help="times the best rate"
     )
     options = parser.parse_args()
+    KINDS["usual"]["window"] = ["1 s", options.usual_window]
+    KINDS["dear"]["window"] = ["1 s", options.dear_window]
     with setup.cluster(options, {"cores": 1, "cache_bytes": 256 << 20}) as cluster:
         admin, runs = cluster.connect(), 12 * options.nodes
         rows = int(options.entries / runs)
@@ -55,14 +63,14 @@ def main():
         request = {"op": "search", "snapshot": admin.snapshot().id, "output": "count", "dataset": "main"}
         counts, answers, refused = {}, defaultdict(list), defaultdict(int)
 
-        def ask(kind, patience=45):
+        def ask(kind):
             began, call = now(), Call(random.choice(gateways))
             try:
                 for _, note in call.download(encode(request | {"search": Observatory.fresh(KINDS[kind])})):
                     if note.get("done"):
                         assert counts.setdefault(kind, note["report"]["count"]) == note["report"]["count"]
                         answers[kind].append((began, now()))
-                    elif now() > began + patience:
+                    elif now() > began + options.patience:
                         answers[kind + ", given up"].append((began, now()))
                         return call.cancel()
             except RetryableError:
@@ -78,7 +86,9 @@ def main():
 
         for load in options.loads:
             rate = float(load.split("+")[0]) * best
-            rates = {"usual": rate, "pick": 3} | ({"dear": rate / 10} if "dear" in load else {})
+            rates = {"usual": rate, "pick": 3} | (
+                {"dear": rate * options.dear_share} if "dear" in load else {}
+            )
             answers.clear()
             refused.clear()
             before, used, start = Reading.of(admin), processes.cpu_seconds(cluster), now()
@@ -101,9 +111,15 @@ def main():
                 waits = [ended - began for began, ended in answers[kind]] or [0]
                 print(
                     f"  {kind}: {len(answers[kind])} answered, {refused[kind]} refused,",
-                    f"median {np.median(waits):.2f} s, worst {max(waits):.2f} s",
+                    f"median {np.median(waits):.2f} s, p99 {np.quantile(waits, 0.99):.2f} s,",
+                    f"worst {max(waits):.2f} s",
                     flush=True,
                 )
+            if answers["dear"]:
+                times = (
+                    f"{began - start:.0f}-{ended - start:.0f}" for began, ended in sorted(answers["dear"])
+                )
+                print("  dear ones came and ended at", *times)
 
 
 if __name__ == "__main__":

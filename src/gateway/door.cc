@@ -15,17 +15,35 @@ constexpr size_t kMostUnanswered = 100;
 // For a search whose user has others under way. For the rest it is twice that.
 constexpr Duration kLongestWait = 500ms;
 constexpr Duration kLongestPause = 20s;  // Between a client's tries.
+// A search may also wait so many times its size, but not until it would go ahead of far cheaper ones.
+constexpr int kWaitForSize = 8;
+constexpr Duration kLongestWaitForSize = 4s;
+// A waiting search holds a thread on each node. Some places beyond these are kept for users who have none.
+constexpr size_t kShareOfLine = 64;
+constexpr size_t kLongestLine = 128;
 
 }  // namespace
 
-Admission::Ticket Door::let_in(const std::string& user, std::span<const Paces::Outlook> outlooks,
+size_t Door::join_line(const std::string& user) {
+  const size_t own = line_.count(user);
+  const size_t all = line_.count();
+  if (own < kShareOfLine && all < kLongestLine + (own == 0 ? kShareOfLine : 0)) return own;
+  ++refused_;
+  throw Overloaded(
+      std::format("the cluster is overloaded: {} long searches wait their turn, {} of them for user '{}'",
+                  all, own, user));
+}
+
+Admission::Ticket Door::let_in(const std::string& user, Duration size,
+                               std::span<const Paces::Outlook> outlooks,
                                const std::function<std::vector<Holders>()>& holders) {
   const size_t own = std::max(backlog_.count(user), unanswered_.count(user));
   if (own >= kShare) {
     ++refused_;
     fail(Fault::kRetry, "user '{}' already has {} searches under way", user, own);
   }
-  const Duration longest = longest_wait(user, own > 0);
+  const Duration longest = std::max(longest_wait(user, own > 0),
+                                    std::min(kWaitForSize * size / (own > 0 ? 2 : 1), kLongestWaitForSize));
   auto is_full = [&](NodeId node) { return node < outlooks.size() && outlooks[node].wait >= longest; };
   auto are_full = [&](const Holders& some) { return !some.empty() && std::ranges::all_of(some, is_full); };
   const size_t full = std::ranges::count_if(std::views::iota(NodeId{0}, NodeId(outlooks.size())), is_full);

@@ -102,9 +102,11 @@ std::vector<Paces::Outlook> Paces::outlook_of_new(const std::string& user, size_
 
 std::vector<Paces::Outlook> Paces::outlook(size_t lane, const cluster::Roster& roster,
                                            Clock::time_point now) const {
-  const Duration own_wait = own_().waits[lane];
+  const Pace own = own_();
+  const Duration own_wait = own.waits[lane];
   std::vector<Outlook> outlooks;
   std::vector<std::pair<float, NodeId>> times;
+  std::vector<std::pair<float, NodeId>> stretches;
   std::unique_lock lock(mutex_);
   for (const NodeId node : roster.nodes | std::views::keys) {
     outlooks.resize(std::max<size_t>(outlooks.size(), node + 1));
@@ -115,13 +117,18 @@ std::vector<Paces::Outlook> Paces::outlook(size_t lane, const cluster::Roster& r
     wait += duration_cast<Duration>(pace.waits[lane] * std::exp((heard - now) / kMemoryOfQueue));
     wait = std::max<Duration>(wait, 0s);
     times.emplace_back(pace.stretch + wait / yardstick(lane), node);
+    stretches.emplace_back(pace.stretch, node);
   }
   lock.unlock();
   if (times.empty()) return outlooks;
-  const float usual = median(times).first;
-  for (const auto& [time, node] : times) {
-    if (time > kClearlySlower * usual) outlooks[node].slowness = time / usual;
-  }
+  auto note = [&](float Outlook::* measure, const auto& values, float least) {
+    const float usual = std::max(median(values).first, least);
+    for (const auto& [value, node] : values) {
+      if (value > kClearlySlower * usual) outlooks[node].*measure = value / usual;
+    }
+  };
+  note(&Outlook::slowness, times, 1);
+  note(&Outlook::starvation, stretches, own.stretch);
   return outlooks;
 }
 

@@ -22,8 +22,9 @@ class Paces {
  public:
   struct Outlook {
     Duration wait{};
-    float slowness = 1;  // Beside the usual node, with its queue. 1 unless it is clearly slower.
-    float cost = 1;      // See Costs.
+    float slowness = 1;    // Beside the usual node, with its queue. 1 unless it is clearly slower.
+    float cost = 1;        // See Costs.
+    float starvation = 1;  // Like `slowness`, but by its stretch alone, and beside this node too.
   };
   using Word = std::pair<NodeId, Pace>;
   // By node, the time of a core for an equal share of a search, beside the usual node's.

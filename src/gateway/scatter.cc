@@ -11,8 +11,8 @@
 namespace corrow {
 namespace {
 
-// A page can't be handed over half done, so a call that is being worked on may take very long.
-constexpr Duration kCallTimeout = kLongestPage + 2 * kLost;
+// A call may wait in a node's line for any time. The review gives up those that are stuck.
+constexpr Duration kCallTimeout = 24h;
 // A slice that is dense with pairs goes out in pieces of about this many bytes, so that several nodes and
 // cores work on the rows that are wanted next.
 constexpr size_t kPieceBytes = 1 << 20;
@@ -278,7 +278,11 @@ float Scatter::slowest_relief(Part part) {
 // The review asks about the few that stand out.
 void Scatter::send_formed() {
   const bool is_first_round = unsent_ == 0;
-  if (is_first_round) first_round_ = next_call_;
+  if (is_first_round) {
+    first_round_ = next_call_;
+    for (const Call& call : calls_ | std::views::values) first_rows_ += call.rows;
+  }
+  settle_size();
   std::vector<uint32_t> ids(std::from_range, std::views::iota(unsent_, next_call_));
   unsent_ = next_call_;
   const size_t repeats = std::ranges::count_if(ids, [this](uint32_t id) { return calls_.at(id).repeats; });
@@ -296,6 +300,28 @@ void Scatter::send_formed() {
   }
 }
 
+// It goes by the median node, so a burst or a slow disk on a few makes no search dear.
+void Scatter::settle_size() {
+  std::vector<Duration> sizes;
+  for (const Worker& its : workers_ | std::views::values) {
+    if (its.called) sizes.push_back(its.size.value_or(forecast_));
+  }
+  if (sizes.empty()) return;
+  const auto middle = sizes.begin() + (std::ssize(sizes) - 1) / 2;
+  std::ranges::nth_element(sizes, middle);
+  size_ = *middle;
+}
+
+// Each of a user's dear searches comes as much later as those before it would take, so users take turns.
+Rank Scatter::rank_at(NodeId node) {
+  const Worker& its = worker(node);
+  const Duration had = its.work / std::max((*roster_)[node].cores, 1U);
+  const Duration size = ranked_size(std::max(size_, had), had);
+  note_lane(size);
+  if (is_dear() && !own_ahead_) own_ahead_ = context_.join_line(query_.user);
+  return {size, started_, first_rank_.place + static_cast<int64_t>(own_ahead_.value_or(0)) * size};
+}
+
 Bytes Scatter::own_part_of_request(uint32_t id) {
   Call& call = calls_.at(id);
   Worker& callee = worker(call.node);
@@ -305,8 +331,8 @@ Bytes Scatter::own_part_of_request(uint32_t id) {
   SliceCall request{
       .query = {.level = query_.level},
       .id = first_id_ + id,
-      .began = started_,
-      .long_running = callee.work > short_work_ || callee.out_of_time,
+      .rank = rank_at(call.node),
+      .share = id < first_round_ ? 1.0F * call.rows * first_round_ / first_rows_ : 0,
       .may_decline = !callee.warming,
       .may_leave_out = true,
       .byte_budget = std::max({2 * call.expected_bytes, window_bytes_ / first_round_, kLeastCallBytes}),
@@ -441,8 +467,6 @@ void Scatter::accept(uint32_t id, SliceReply reply) {
   for (const Part part : call.parts) waiting_.erase(part->slice.from);
   const size_t spans = reply.spans.size() + reply.left_out;
   work_done_ += reply.work;
-  // A search that only waited for cores is not long. At a low priority it would wait until the load ends.
-  const bool lacked_cores = reply.busy && reply.disk.delivered < short_work_;
   const uint64_t rows_before = ledger_.rows_done();
   const double seconds = reply.work / 1.0s / std::max((*roster_)[call.node].cores, 1U);
   const std::vector<Part> left = ledger_.settle(call.parts, std::move(reply));
@@ -451,10 +475,7 @@ void Scatter::accept(uint32_t id, SliceReply reply) {
   worker(call.node).has_more = !left.empty();
   slices_done_ += spans - left.size();
   for (const Part part : left) wait_again(part);
-  if (worked && !left.empty() && Clock::now() - call.sent > kSliceWorkTime) {
-    worker(call.node).out_of_time |= !lacked_cores;
-    share_out(left, seconds / rows);
-  }
+  if (worked && !left.empty() && Clock::now() - call.sent > kSliceWorkTime) share_out(left, seconds / rows);
   if (calls_.empty() && waiting_.empty()) compare_nodes();
 }
 

@@ -47,6 +47,9 @@ class Scatter {
     Counts& counts;
     size_t most_direct = SIZE_MAX;  // With more first calls than this, they go by branches.
     std::function<float()> stretch = [] { return 1; };  // Of this node: see CorePace.
+    std::function<size_t(const std::string& user)> join_line = [](const std::string&) {
+      return 0;
+    };  // See Door.
   };
 
   // `ledger` is empty.
@@ -60,6 +63,8 @@ class Scatter {
   void advance(size_t window_bytes, Clock::time_point until, const std::function<bool()>& gone);
 
   Ledger& ledger() { return ledger_; }
+  // Whether the nodes have found the search dear, or its shape is known to be.
+  bool is_dear() const { return corrow::is_dear(size_); }
   // Whether no node has lately worked on the search, or kept it waiting for other work.
   bool is_stalled() const;
   // The slowest node is the one whose calls took longest, or were longest out when others overtook them.
@@ -135,9 +140,9 @@ class Scatter {
     Duration work{};              // In all its replies.
     Duration took{};              // Likewise.
     uint64_t rows_done = 0;       // Likewise.
-    float stretch = 1;            // In its last reply.
-    Duration overtaken{};         // For how long those calls were out that another holder answered first.
-    bool out_of_time = false;     // In one of them.
+    std::optional<Duration> size;  // Of the search, by its last reply.
+    float stretch = 1;             // In its last reply.
+    Duration overtaken{};          // For how long those calls were out that another holder answered first.
     std::optional<float> disk_slowness;  // By its last word.
     // The calls to it that dispatch() is putting together: of what it must do, and of what it may hand back.
     std::array<std::optional<uint32_t>, 2> forming;
@@ -161,6 +166,8 @@ class Scatter {
   float slowest_relief(Part part);
   Worker& worker(NodeId node);
   void look_up_health(NodeId node, Worker& worker) const;
+  void settle_size();
+  Rank rank_at(NodeId node);
   void send_formed();
   Bytes own_part_of_request(uint32_t id);
   void send_by_branches(std::vector<uint32_t> ids);
@@ -182,10 +189,12 @@ class Scatter {
   uint32_t run_of(Part part) const { return timeline_->runs[segment_of(part).run].number; }
 
   Duration patience() const;
+  bool is_under_load() const;
   void allow_for_load();
   void note_delay(NodeId node, Duration delay);
   Duration time_for_answer() const;
   void judge(std::span<const Answer> answers, std::span<const Word> words);
+  void note_lane(Duration size);
   void take_word(uint32_t id, const Attention& known);
   void review();
   void review_branches(Clock::time_point now);
@@ -210,14 +219,17 @@ class Scatter {
   const Context context_;
   Peers& peers_ = context_.peers;
   const std::shared_ptr<const cluster::Roster> roster_ = context_.roster();
-  const Duration expected_work_ = context_.forecast.work(query_.user, query_.shape);  // Of each node.
-  const Duration short_work_ = context_.forecast.short_work(expected_work_);
-  const size_t lane_ = lane_of(expected_work_);
-  const Clock::time_point started_ = Clock::now();
+  const Duration forecast_ = context_.forecast.size(query_.user, query_.shape);
+  Duration size_ = forecast_;
+  size_t lane_ = lane_of(size_);
+  const Rank first_rank_;
+  std::optional<size_t> own_ahead_;  // The user's searches in the line when this one joined it.
+  const Clock::time_point started_ = first_rank_.began;
   const uint64_t first_id_ = random_id();  // Nodes know a call by this plus its number.
 
-  // Until it has a result, or has proved long.
-  std::shared_ptr<void> is_waiting_ = context_.paces.note_waiting(query_.user, lane_, started_);
+  // Until it has a result, or some node finds it dear.
+  std::shared_ptr<void> is_waiting_ =
+      is_dear() ? nullptr : context_.paces.note_waiting(query_.user, lane_, started_);
   Ledger ledger_;
   size_t window_bytes_ = 0;
   std::unordered_map<uint64_t, uint32_t> volumes_;  // Their places in `holders_`.
@@ -229,8 +241,9 @@ class Scatter {
   std::map<uint32_t, Call> calls_;
   std::map<uint32_t, Branch> branches_;
   uint32_t next_call_ = 0;
-  uint32_t unsent_ = 0;        // The first call that is still forming.
-  uint32_t first_round_ = 0;   // Its number of calls.
+  uint32_t unsent_ = 0;       // The first call that is still forming.
+  uint32_t first_round_ = 0;  // Its number of calls.
+  uint64_t first_rows_ = 0;
   size_t expected_bytes_ = 0;  // From all calls.
   float stretch_ = 1;
   bool has_hedged_ = false;

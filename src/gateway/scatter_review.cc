@@ -7,6 +7,7 @@
 //    overload.
 // 4. A search by branches accuses only a few nodes, and moves the calls of only a few without room. Any other
 //    is lost only after kOverdue.
+// 5. A dear search accuses nobody. Nor does any search under load, for a node's queue or its silence.
 #include <algorithm>
 #include <ranges>
 #include <utility>
@@ -74,6 +75,10 @@ Duration Scatter::patience() const {
   return std::max(std::clamp(cold, kWorthAMove, cold_patience_), excused_ / 2);
 }
 
+bool Scatter::is_under_load() const {
+  return std::max(excused_, peers_.health().excused_silence()) >= kOutOfReach;
+}
+
 Duration Scatter::time_for_answer() const { return kSliceWorkTime + 2 * excused_; }
 
 void Scatter::allow_for_load() {
@@ -123,16 +128,22 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
   std::ranges::for_each(words, note);
   std::ranges::for_each(answers, note);
   context_.paces.hear(paces);
+  auto size_by = [this](NodeId node, const auto& reply) {
+    if (reply.size > 0s) return reply.size;
+    return (worker(node).work + reply.work) / std::max((*roster_)[node].cores, 1U);
+  };
   std::vector<Paces::Outlook> outlooks;
   auto attention_in = [&](const auto& reply, Duration took, NodeId node) {
     Attention attention{.took = took, .work = reply.work, .disk = reply.disk};
     attention.busy = reply.busy;
-    // Reads also take long for want of a core.
-    const Duration read = reply.pace.stretch < kOutlier ? reply.disk.delivered : 0s;
-    if (worker(node).work + reply.work + read > short_work_) is_waiting_.reset();
-    if (took < kWorthAMove) return attention;
+    note_lane(size_by(node, reply));
+    if (took < kWorthAMove || is_dear()) return attention;
     if (outlooks.empty()) outlooks = context_.paces.outlook(lane_, *roster_);
-    const float slowness = node < outlooks.size() ? outlooks[node].slowness : 1;
+    // Under load queues come and go. The deal evens them out, and to leave one node out would swamp its
+    // spares.
+    const Paces::Outlook outlook = node < outlooks.size() ? outlooks[node] : Paces::Outlook();
+    float slowness = outlook.slowness;
+    if (is_under_load()) slowness = outlook.starvation >= 2 * kOutlier ? outlook.starvation : 1;
     attention.busy &= slowness == 1;
     // Where few nodes have a search's data, their queues may be its own doing.
     if (slowness >= kOutlier && first_round_ > 2 * kMostInTrouble) accuse(node, took);
@@ -143,6 +154,8 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
   for (const auto& [id, reply, took] : answers) {
     if (!reply || !calls_.contains(id)) continue;
     const Call& call = calls_.at(id);
+    // A node that has handed all back has learnt nothing.
+    if (reply->work > 0s) worker(call.node).size = size_by(call.node, *reply);
     const Attention attention = attention_in(*reply, took, call.node);
     // A head that is slow makes its leaves seem so.
     if (attention.may_be_poor() && !call.branch) in_doubt.emplace_back(call.node, attention);
@@ -157,7 +170,7 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
     if (2 * ++replies_ <= first_round_ + 1) half_answered_after_ = std::max(half_answered_after_, took);
     // This node's forecast must also know the searches that have nothing for it.
     if (id == 0 && !(workers_.contains(peers_.self()) && worker(peers_.self()).called) && !reply->declined)
-      context_.forecast.learn(query_.user, query_.shape, reply->work, is_finished(*reply));
+      context_.forecast.learn(query_.user, query_.shape, judged.size.value_or(0s), is_finished(*reply));
   }
   const Norm norm = in_doubt.empty() ? Norm() : norm_of_replies();
   for (const auto& [node, attention] : in_doubt) {
@@ -165,11 +178,20 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
   }
   for (const auto& [id, reply, took] : words) {
     if (!calls_.contains(id)) continue;
-    const Call& call = calls_.at(id);
+    Call& call = calls_.at(id);
+    if (reply && reply->is_in_line) call.last_worked.took = took;
     if (reply)
       note_delay(call.node, took - (reply->busy ? reply->work : call.asked.value_or(call.sent) - call.sent));
     take_word(id, attention_in(reply.value_or(EffortReply()), took, call.node));
   }
+}
+
+// The door must not take this search's wait for that of cheaper ones.
+void Scatter::note_lane(Duration size) {
+  if (corrow::is_dear(size)) is_waiting_.reset();
+  if (!is_waiting_ || lane_of(size) < lane_ + 2) return;
+  lane_ = lane_of(size);
+  is_waiting_ = context_.paces.note_waiting(query_.user, lane_, started_);
 }
 
 void Scatter::take_word(uint32_t id, const Attention& known) {
@@ -182,21 +204,23 @@ void Scatter::take_word(uint32_t id, const Attention& known) {
   if (known.work > call.last_worked.work) call.last_worked = known;
   call.asked.reset();
   call.told = true;
-  // On a busy node long work may wait that long for a turn, and would do so at a spare too.
+  // On a busy node a call may wait that long for a turn, and would do so at a spare too.
   if (call.idle() > (known.busy ? 4 : 1) * kLost + 2 * excused_) {
     call.cancel.request_stop();
     give_up(id, Error(Fault::kRetry, std::format("node {} has stopped working on it", call.node)));
   }
 }
 
-// All nodes are told, and all searches move that node's calls.
+// All nodes are told, and all searches move that node's calls. A dear search waits for all other work, so its
+// waits prove nothing.
 void Scatter::accuse(NodeId node, Duration took) {
-  if (!context_.probation.holds(node) && is_among(accused_, node)) context_.probation.accuse(node, took);
+  if (!is_dear() && !context_.probation.holds(node) && is_among(accused_, node))
+    context_.probation.accuse(node, took);
 }
 
 // Later searches avoid the node too, unless a cold disk alone could explain it.
 void Scatter::blame(NodeId node, Duration took, const Norm& norm) {
-  if (norm.presumed) {
+  if (norm.presumed || is_dear()) {
     worker(node).suspect = true;
     return;
   }
@@ -269,7 +293,7 @@ void Scatter::review_branches(Clock::time_point now) {
     const bool has_failed =
         is_lost(head) || (!branches_.at(number).heard && waited > kOverdue + 2 * excused_);
     const bool has_room = context_.allowance.has_room();
-    if (is_late && has_room) accuse(head, waited);
+    if (is_late && has_room && !is_under_load()) accuse(head, waited);
     if (!has_failed && !((is_late || worker(head).stalled) && has_room)) continue;
     context_.counts.lost += has_failed;
     bypass(number);
@@ -298,7 +322,9 @@ void Scatter::review_call(uint32_t id, const Norm& norm, Clock::time_point now) 
     has_hedged_ = true;
     ++context_.counts.hedged;
     context_.counts.lost += !has_room && !is_free;
-    if (is_slow || is_overdue) blame(call.node, now - call.sent, norm);
+    // Under load a sound node may give no word.
+    if (is_overdue || (is_slow && (!is_under_load() || call.known.is_poor(norm))))
+      blame(call.node, now - call.sent, norm);
   }
   requeue(call);
   dispatch();

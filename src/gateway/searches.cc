@@ -157,7 +157,7 @@ class Searches::Result : public Download {
     next.note["progress"] = ledger.complete() ? 1.0 : std::min(1.0, 1.0 * ledger.rows_done() / rows_to_do_);
     next.note["cost"] = scatter_->cost().json();
     if (scatter_->is_stalled()) next.note["stalled"] = true;
-    if (next.table.rows > 0 || ledger.complete()) unanswered_.reset();
+    if (next.table.rows > 0 || ledger.complete() || scatter_->is_dear()) unanswered_.reset();
     if (!ledger.complete()) return next;
     if (spdlog::should_log(spdlog::level::debug)) {
       spdlog::debug("search of {:.1f} ms: planned in {:.1f}, {}", (Clock::now() - began_) / 1.0ms,
@@ -263,7 +263,7 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
                return true;
              }),
       lag_(peers.self(), peers.unjudged()),
-      door_(peers.health(), worker.backlog(), counters["searches_refused"]),
+      door_(peers.health(), worker.backlog(), worker.line(), counters["searches_refused"]),
       branches_(peers.self(), peers.unjudged(), counters),
       counts_(counters),
       context_{.peers = peers,
@@ -276,7 +276,8 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
                .allowance = allowance_,
                .counts = counts_,
                .most_direct = kMostDirectCalls,
-               .stretch = std::bind_front(&Worker::stretch, &worker)},
+               .stretch = std::bind_front(&Worker::most_stretch, &worker),
+               .join_line = std::bind_front(&Door::join_line, &door_)},
       searches_(counters["searches"]),
       greeter_(run_periodically("greeting", 1s, std::bind_front(&Searches::greet_neighbours, this))),
       gauge_(
@@ -300,12 +301,13 @@ void Searches::greet_neighbours(const std::stop_token& stop) {
 
 Admission::Ticket Searches::let_in(const std::string& user, uint64_t shape,
                                    const std::function<std::vector<Holders>()>& holders) {
+  const Duration size = context_.forecast.size(user, shape);
+  if (is_dear(size)) return door_.join_line(user), nullptr;
   const Duration on_the_way = probation_.holds(context_.peers.self()) ? 0s : kHops * lag_.measure();
   context_.peers.health().excuse_silence(2 * on_the_way);
-  auto outlooks =
-      paces_.outlook_of_new(user, lane_of(context_.forecast.work(user, shape)), *context_.roster());
+  auto outlooks = paces_.outlook_of_new(user, lane_of(size), *context_.roster());
   for (Paces::Outlook& outlook : outlooks) outlook.wait += on_the_way;
-  return door_.let_in(user, outlooks, holders);
+  return door_.let_in(user, size, outlooks, holders);
 }
 
 std::vector<Holders> Searches::holders_of(const Json& request,

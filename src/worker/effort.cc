@@ -39,6 +39,11 @@ bool Effort::is_amid_work(unsigned cores, float stretch) const {
          disk_work().delivered >= kBusyShare * since;
 }
 
+bool Effort::has_thread() const {
+  std::lock_guard lock(mutex_);
+  return !begun_.empty();
+}
+
 Duration Effort::spent() const {
   std::lock_guard lock(mutex_);
   Duration spent = ended_;

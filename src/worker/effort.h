@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <ctime>
 #include <map>
 #include <mutex>
@@ -22,6 +23,7 @@ class Effort {
   void end();
 
   Duration spent() const;
+  bool has_thread() const;
   DiskWork disk_work() const { return {pace_.delivered() - delivered_before_, pace_.slowness()}; }
   // Whether this node's cores or its disk have been at work since the call came. The call then waits for its
   // turn, and not for a disk that is failing.
@@ -29,6 +31,9 @@ class Effort {
   // A node with a `stretch` can get only a part of its cores, and is judged by that part. But only as far as
   // the gateway's node is no better off, since work should leave a node that alone is starved.
   bool is_amid_work(unsigned cores, float stretch = 1) const;
+
+  // The size by which this node now orders the call.
+  std::atomic<Duration> size{};
 
  private:
   mutable std::mutex mutex_;

@@ -3,17 +3,12 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
-#include <set>
 
 #include "base/mix.h"
 
 namespace corrow {
 namespace {
 
-// A search is long once it has had so many times the usual work.
-constexpr int kUnusual = 16;
-// So a core takes on the long searches of about a dozen users.
-constexpr Duration kWaitForLongUser = 80ms;
 // Each call counts as at least so long a wait, which bounds their number, and so a node's threads.
 constexpr Duration kLeastWait = 5ms;
 constexpr size_t kMostShapes = 1 << 16;
@@ -21,6 +16,7 @@ constexpr size_t kTellingBytes = 8 << 10;  // Beyond that a request is mostly li
 // Of the calls over which a mean is taken, roughly.
 constexpr int kMemoryOfShape = 4;
 constexpr int kMemoryOfAll = 32;
+constexpr float kNearlyAll = 0.8;
 
 std::array<uint64_t, 2> keys_of(const std::string& user, uint64_t shape) {
   return {shape ^ std::hash<std::string>()(user), shape};
@@ -37,65 +33,67 @@ uint64_t shape_of_text(std::string_view request) {
   return mix(shape) | 1;
 }
 
-Forecast::Ticket Forecast::take(Duration work, Clock::time_point came, std::function<Duration()> had,
-                                std::string user, Duration short_work) {
+Forecast::Ticket Forecast::take(Clock::time_point came, std::function<Progress()> progress,
+                                std::string user) {
   std::lock_guard lock(mutex_);
-  return {this, [this, call = calls_.emplace(calls_.end(), work, came, std::move(had), std::move(user),
-                                             short_work)](void*) {
+  return {this,
+          [this, call = calls_.emplace(calls_.end(), came, std::move(progress), std::move(user))](void*) {
             std::lock_guard ended(mutex_);
             calls_.erase(call);
           }};
 }
 
-void Forecast::learn(const std::string& user, uint64_t shape, Duration work, bool is_whole) {
-  if (!is_whole && work < this->work(user, shape) && work < kLongWork) return;
-  // How long a long search is matters to nobody, and cheap ones of its shape must soon outweigh it.
-  if (work >= kLongWork) work = 2 * kLongWork;
+void Forecast::learn(const std::string& user, uint64_t shape, Duration size, bool is_whole) {
+  if (!is_whole && size < this->size(user, shape)) return;
+  const float dear = is_dear(size) ? 1 : 0;
   std::lock_guard lock(mutex_);
-  if (work_.size() >= kMostShapes) work_.clear();
+  if (shapes_.size() >= kMostShapes) shapes_.clear();
+  // What a user's searches of a shape cost starts from what everybody's do.
+  const Shape common = shapes_.try_emplace(shape, std::nullopt, dear).first->second;
   for (const uint64_t key : keys_of(user, shape)) {
-    Duration& known = work_.try_emplace(key, work).first->second;
-    known += (work - known) / kMemoryOfShape;
+    Shape& known = shapes_.try_emplace(key, std::nullopt, common.dear_share).first->second;
+    known.dear_share += (dear - known.dear_share) / kMemoryOfShape;
+    if (!is_dear(size)) known.size = known.size ? *known.size + (size - *known.size) / kMemoryOfShape : size;
   }
-  if (is_whole && work < kLongWork) mean_work_ += (work - mean_work_) / kMemoryOfAll;
+  if (is_whole && !is_dear(size)) mean_size_ += (size - mean_size_) / kMemoryOfAll;
 }
 
-Duration Forecast::work(const std::string& user, uint64_t shape) const {
+Duration Forecast::size(const std::string& user, uint64_t shape) const {
   std::lock_guard lock(mutex_);
-  for (const uint64_t key : keys_of(user, shape)) {
-    if (const auto found = work_.find(key); found != work_.end()) return found->second;
-  }
-  return mean_work_;
-}
-
-Duration Forecast::short_work(Duration expected) const {
-  if (expected >= kLongWork) return kShortWork;
-  std::lock_guard lock(mutex_);
-  return std::clamp(kUnusual * std::max(expected, mean_work_), kShortWork, kLongWork);
+  const auto [own, common] = keys_of(user, shape);
+  auto size_by = [this](uint64_t key, Duration otherwise) {
+    const auto found = shapes_.find(key);
+    if (found == shapes_.end()) return otherwise;
+    return found->second.dear_share > kNearlyAll ? kDear : found->second.size.value_or(otherwise);
+  };
+  // Like searches must have like sizes, or some would keep overtaking the others.
+  const Duration commons = size_by(common, mean_size_);
+  const Duration users = size_by(own, commons);
+  const bool is_unlike = is_dear(users) != is_dear(commons) || users > 2 * commons || commons > 2 * users;
+  return is_unlike ? users : commons;
 }
 
 Pace Forecast::pace(float stretch, const std::function<bool(const std::string&)>& floods) const {
   const auto now = Clock::now();
   Pace pace{stretch};
   std::array<Duration, kLanes> unserved{};
-  std::set<std::pair<size_t, std::string_view>> long_users;
+  std::array<Clock::time_point, kLanes> dues;  // Of the dearest new call of each lane.
+  for (size_t lane = 0; lane < kLanes; ++lane) dues[lane] = due({1ms * (1 << lane), now, {}});
   std::map<std::string_view, bool> flooding;
   std::lock_guard lock(mutex_);
   for (const Call& call : calls_) {
     const auto [user, is_new] = flooding.try_emplace(call.user);
     if (is_new) user->second = floods && floods(call.user);
-    const Duration had = call.had();
-    const size_t lane = lane_of(std::max(call.work, had));
-    if (had >= call.short_work || call.work >= kLongWork || user->second) {
-      if (long_users.emplace(lane, call.user).second) pace.waits[lane] += kWaitForLongUser / cores_;
-      continue;
-    }
-    const Duration ahead = std::max(call.work - had, had / 4);
-    pace.waits[lane] += std::max(duration_cast<Duration>(ahead * stretch / cores_), kLeastWait);
-    if (had == 0s) unserved[lane] = std::max(unserved[lane], now - call.came);
+    const auto [size, had] = call.progress();
+    if (is_dear(std::max(size, had)) || user->second) continue;
+    const size_t place =
+        std::ranges::lower_bound(dues, due({size, std::min(call.came, now), {}})) - dues.begin();
+    pace.waits[std::min(place, kLanes - 1)] +=
+        std::max(duration_cast<Duration>(std::max(size - had, had / 4) * stretch), kLeastWait);
+    if (had == 0s) unserved[lane_of(size)] = std::max(unserved[lane_of(size)], now - call.came);
   }
-  for (Duration before{}; auto&& [wait, least] : std::views::zip(pace.waits, unserved))
-    before = wait = std::max(before + wait, least);
+  for (Duration work{}, longest{}; auto&& [wait, least] : std::views::zip(pace.waits, unserved))
+    wait = std::max(work += wait, longest = std::max(longest, least));
   return pace;
 }
 

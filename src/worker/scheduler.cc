@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cmath>
 #include <ranges>
 #include <utility>
 
@@ -14,36 +13,51 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr Seconds kMemory = 1s;
-// A user who takes more than this share of the node's cores counts as keeping it busy.
-constexpr double kBusyShare = 0.1;
-constexpr double kLeastBusyCores = 0.25;
 // A user who has more calls than this on the node at once floods it. But where the calls of many queue, any
 // script has that many, and it takes half as many as all the analysts have.
 constexpr size_t kMostAnalystCalls = 8;
-// How long a flood's unit may wait for short work to ebb, so that a flood slows down but never stops.
+// How long a unit waits for cheaper work to ebb, so that its search slows down but never stops.
 constexpr Duration kLongestGivingWay = 30ms;
-// By lane. All come after the network and the catalog, so that a node at full load still answers pings.
-constexpr std::array kNiceness = {16, 16, 3};
-// A user's short work slips back by this many times what it has lately had of the node. Above 1, a burst from
+// By priority. Both come after the network and the catalog, so that a node at full load still answers pings.
+constexpr std::array kNiceness = {16, 3};
+// A user's work slips back by this many times what the user has lately had of the node. Above 1, a burst from
 // one user falls behind the others faster than it ages.
 constexpr double kSlip = 4;
-// Units wait for disks and for borrowed rows, so a few more threads than cores keep the cores at work.
-constexpr unsigned kSpareThreads = 2;
-// The users who share most turns of long work. The rest have one in so many, and so never stand still.
-constexpr size_t kFavoured = 6;
-constexpr unsigned kOpenTurnEvery = 8;
 // Of each turn after a unit's first. Changing turns takes some microseconds.
 constexpr Duration kLentTime = 10ms;
-// For each doubling of a search's work. That is about the longest queue that a search is let into.
-constexpr Duration kYieldsToHalf = 2s;
-constexpr Duration kLongWorkYields = 10min;
+// A line that has had no turn for this long does not move.
+constexpr Duration kLongestTurn = 2s;
 
 thread_local int own_niceness = 0;
 
 }  // namespace
 
-// A unit that has given way is queued as a stand-in, which lends it a turn: that holds a thread of its lane
-// idle while the unit works on its own thread.
+void Scheduler::FairQueue::put(Queued queued) {
+  usage_.try_emplace(queued.user, kMemory);
+  auto& own = units_[queued.user];
+  own.emplace(due(queued.rank), std::move(queued));
+}
+
+Scheduler::FairQueue::ByUser::const_iterator Scheduler::FairQueue::next_user() const {
+  return std::ranges::min_element(units_, {}, [this, now = Clock::now()](const auto& each) {
+    const auto& [user, own] = each;
+    return kSlip * usage_.at(user).at(now) / cores_ + (own.begin()->first - now);
+  });
+}
+
+Scheduler::Queued Scheduler::FairQueue::take() {
+  auto& own = units_.at(next_user()->first);
+  Queued next = std::move(own.extract(own.begin()).mapped());
+  if (own.empty()) units_.erase(next.user);
+  return next;
+}
+
+void Scheduler::FairQueue::charge(const std::string& user, Duration work) {
+  usage_.try_emplace(user, kMemory).first->second.add(work, Clock::now());
+}
+
+// A unit that has given way is queued as a stand-in, which lends it a turn: that holds a thread of the
+// line idle while the unit works on its own thread.
 class Scheduler::Loan {
  public:
   void lend() {
@@ -72,52 +86,35 @@ class Scheduler::Loan {
 };
 
 struct Scheduler::Turn {
-  Account* account;
-  Clock::time_point began;  // Its search.
-  Lane lane;                // Where the unit began.
+  std::string user;
+  Rank rank;
+  Priority priority;
+  std::list<Rank>::iterator running;  // At the high priority.
   WorkClock work_clock;
-  Duration charged_until = work_clock();
+  Duration charged_from = work_clock();
+  Duration charged_until = charged_from;
   Clock::time_point lasts_until = Clock::now() + kShortWork;  // At least.
   std::shared_ptr<Loan> loan;                                 // Once it has given way.
 };
 
 thread_local Scheduler::Turn* Scheduler::own_turn_ = nullptr;
 
+// Units wait for disks and for borrowed rows, so a few more threads than cores keep the cores at work. The
+// line has as many as one call can use.
 Scheduler::Scheduler(unsigned cores, const Admission& calls, WorkClock work_clock)
     : cores_(cores),
       calls_(calls),
       work_clock_(work_clock),
-      threads_{ThreadPool(std::max(cores / 2, 1U)), ThreadPool(cores + kSpareThreads),
-               ThreadPool(cores + kSpareThreads)} {}
+      threads_{ThreadPool(cores + 1), ThreadPool(cores + 2)} {}
 
 float Scheduler::stretch() const {
   std::lock_guard lock(mutex_);
-  return pace_.stretch(Clock::now());
+  return paces_[kHigh].stretch(Clock::now());
 }
 
-// Less work goes first, but only by so much that none waits for ever. A search may also drop to the long work
-// for a wrong forecast, or for others' reads. It must not then wait for those that have proved long.
-Duration Scheduler::yields(Duration expected, Duration had) {
-  if (had >= kLongWork) return kLongWorkYields;
-  return duration_cast<Duration>(kYieldsToHalf *
-                                 std::log2(1 + std::min(std::max(expected, had), kShortWork) / 1.0ms));
-}
-
-void Scheduler::post(const std::string& user, bool long_running, Clock::time_point began, Unit unit,
-                     Duration short_work) {
-  std::unique_lock lock(mutex_);
-  Account& account = account_of(user, long_running);
-  if (!floods(user)) note_analyst(user);
-  pace_.count_units(1, Clock::now());
-  const Lane lane = choose_lane(account, long_running, short_work);
-  queues_[lane][&account].emplace(lane == kShort ? began : Clock::now(),
-                                  Queued{&account, began, std::move(unit)});
-  lock.unlock();
-  threads_[lane].post([this, lane] { run_next(lane); });
-}
-
-Scheduler::Account& Scheduler::account_of(const std::string& user, bool long_running) {
-  return accounts_.try_emplace({user, long_running}, user, Fading(kMemory)).first->second;
+float Scheduler::most_stretch() const {
+  std::lock_guard lock(mutex_);
+  return std::max(paces_[kHigh].stretch(Clock::now()), paces_[kLow].stretch(Clock::now()));
 }
 
 bool Scheduler::floods(const std::string& user) const {
@@ -125,88 +122,101 @@ bool Scheduler::floods(const std::string& user) const {
   return calls > kMostAnalystCalls && calls > calls_.count_up_to(kMostAnalystCalls) / 2;
 }
 
-bool Scheduler::others_search(const std::string& user) const {
-  const auto& [other, posted] = analysts_[analysts_[0].first == user];
-  return !other.empty() && Clock::now() - posted < kMemory;
+bool Scheduler::serves_others(const Rank& rank) const {
+  std::lock_guard lock(mutex_);
+  const auto& [ended, place] = last_low_turn_;
+  return place != rank.place && Clock::now() - ended < kLongestTurn;
 }
 
-void Scheduler::note_analyst(const std::string& user) {
-  if (analysts_[0].first != user) analysts_[1] = std::move(analysts_[0]);
-  analysts_[0] = {user, Clock::now()};
+void Scheduler::post(const std::string& user, const Rank& rank, Unit unit, std::stop_token abandoned) {
+  std::unique_lock lock(mutex_);
+  queue({user, rank, std::move(unit), std::move(abandoned)}, lock);
 }
 
-Scheduler::Lane Scheduler::choose_lane(const Account& account, bool long_running, Duration short_work) const {
-  if (floods(account.user)) return others_search(account.user) ? kFlood : kLong;
-  const Seconds busy_at =
-      std::max<Seconds>(std::max(kBusyShare * cores_, kLeastBusyCores) * kMemory, short_work);
-  // A thread that one of low priority started would inherit that, and could not raise it.
-  const bool from_long = own_niceness == kNiceness[kLong];
-  return long_running || from_long || account.usage.at(Clock::now()) > busy_at ? kLong : kShort;
-}
-
-Scheduler::Queued Scheduler::take_next(Lane lane) {
-  struct Claim {
-    Account* account;
-    Clock::time_point began;  // Its oldest search.
-  };
-  std::vector<Claim> claims;
-  for (const auto& [account, queue] : queues_[lane])
-    claims.emplace_back(account,
-                        std::ranges::min(queue | std::views::values | std::views::transform(&Queued::began)));
-  if (lane != kShort && claims.size() > kFavoured && ++long_turns_ % kOpenTurnEvery != 0) {
-    std::ranges::nth_element(claims, claims.begin() + kFavoured, {}, &Claim::began);
-    claims.resize(kFavoured);
+void Scheduler::queue(Queued queued, std::unique_lock<std::mutex>& lock) {
+  Priority priority = kLow;
+  if (!is_dear(queued.rank.size) && floods(queued.user)) {
+    floods_.put(std::move(queued));
+  } else if (is_dear(queued.rank.size) || own_niceness == kNiceness[kLow]) {
+    // A thread that one of low priority started would inherit that, and could not raise it.
+    line_.push_back(std::move(queued));
+  } else {
+    priority = kHigh;
+    cheap_.put(std::move(queued));
+    ebbed_[kHigh].notify_one();
   }
-  auto place = [&, now = Clock::now()](const Claim& claim) {
-    const double waited = lane == kShort ? Seconds(now - claim.began).count() : 0;
-    return kSlip * claim.account->usage.at(now).count() / cores_ - waited;
-  };
-  const auto chosen = queues_[lane].find(std::ranges::min_element(claims, {}, place)->account);
-  Queue& queue = chosen->second;
-  Queued next = std::move(queue.extract(queue.begin()).mapped());
-  if (queue.empty()) queues_[lane].erase(chosen);
-  return next;
+  paces_[priority].count_units(1, Clock::now());
+  lock.unlock();
+  threads_[priority].post([this, priority] { run_next(priority); });
 }
 
-void Scheduler::run_next(Lane lane) {
-  if (std::exchange(own_niceness, kNiceness[lane]) == 0) setpriority(PRIO_PROCESS, gettid(), own_niceness);
+bool Scheduler::may_start(const Rank& rank) const {
+  auto is_far_cheaper = [&](const Rank& other) {
+    return is_far_less(other.size, rank.size) && due(other) < due(rank);
+  };
+  return std::ranges::count_if(running_, is_far_cheaper) <= cores_ / 2;
+}
+
+// The head of the line shares its turns with floods, and with units that have given way, which hold memory
+// until they end.
+Scheduler::Queued Scheduler::take_low() {
+  while (true) {
+    auto next = line_.end();
+    switch (low_turns_++ % 3) {
+      case 0:
+        next = std::ranges::min_element(line_, {}, [](const Queued& each) {
+          return std::tuple(!each.abandoned.stop_requested(), each.rank.size, each.rank.place);
+        });
+        break;
+      case 1:
+        next = std::ranges::find(line_, true, &Queued::has_begun);
+        break;
+      default:
+        if (!floods_.empty()) return floods_.take();
+    }
+    if (next == line_.end()) continue;
+    Queued taken = std::move(*next);
+    line_.erase(next);
+    return taken;
+  }
+}
+
+void Scheduler::run_next(Priority priority) {
+  if (std::exchange(own_niceness, kNiceness[priority]) == 0)
+    setpriority(PRIO_PROCESS, gettid(), own_niceness);
 
   std::unique_lock lock(mutex_);
-  if (lane == kFlood)
-    short_work_ebbed_.wait_for(lock, kLongestGivingWay, [this] { return running_[kShort] <= cores_ / 2; });
-  Queued next = take_next(lane);
-  Account* account = next.account;
-  // A flood's first units were queued before it showed, or before the others came.
-  if (lane != kFlood && floods(account->user) && others_search(account->user)) {
-    queues_[kFlood][account].emplace(Clock::now(), std::move(next));
-    lock.unlock();
-    return threads_[kFlood].post([this] { run_next(kFlood); });
+  ebbed_[priority].wait_for(lock, kLongestGivingWay, [&] {
+    return priority == kHigh ? may_start(cheap_.next().rank)
+                             : cheap_.empty() && running_.size() <= cores_ / 2;
+  });
+  Queued next = priority == kHigh ? cheap_.take() : take_low();
+  // A flood's first units were queued before it showed.
+  if (priority == kHigh && floods(next.user)) {
+    paces_[kHigh].count_units(-1, Clock::now());
+    return queue(std::move(next), lock);
   }
-  run(std::move(next), lane, lock);
-  pace_.count_units(-1, Clock::now());
+  run(std::move(next), priority, lock);
 }
 
-void Scheduler::run_here_if_idle(const std::string& user, Clock::time_point began, Unit unit) {
+void Scheduler::run_here_if_idle(const std::string& user, const Rank& rank, Unit unit) {
   std::unique_lock lock(mutex_);
-  auto comes_before = [&](const Queue& queue) { return queue.begin()->first <= began; };
-  if (running_here_ >= cores_ || std::ranges::any_of(queues_[kShort] | std::views::values, comes_before))
+  if (running_here_ >= cores_ || is_dear(rank.size) || floods(user) || !may_start(rank) ||
+      (!cheap_.empty() && due(cheap_.next().rank) <= due(rank))) {
     return;
-  Account& account = account_of(user, /*long_running=*/false);
-  if (choose_lane(account, /*long_running=*/false) != kShort) return;
-  note_analyst(user);
+  }
   ++running_here_;
-  pace_.count_units(1, Clock::now());
-  run({&account, began, std::move(unit)}, kShort, lock);
-  pace_.count_units(-1, Clock::now());
+  paces_[kHigh].count_units(1, Clock::now());
+  run({user, rank, std::move(unit)}, kHigh, lock);
   --running_here_;
 }
 
-void Scheduler::run(Queued queued, Lane lane, std::unique_lock<std::mutex>& lock) {
-  ++running_[lane];
+void Scheduler::run(Queued queued, Priority priority, std::unique_lock<std::mutex>& lock) {
+  const auto running = priority == kHigh ? running_.insert(running_.end(), queued.rank) : running_.end();
   lock.unlock();
-  Turn turn{.account = queued.account, .began = queued.began, .lane = lane, .work_clock = work_clock_};
+  Turn turn{std::move(queued.user), queued.rank, priority, running, work_clock_};
   own_turn_ = &turn;
-  queued.unit();
+  std::exchange(queued.unit, nullptr)();  // What it holds may take other locks as it ends.
   own_turn_ = nullptr;
   if (turn.loan) turn.loan->give_back();
   settle(turn, lock);
@@ -219,11 +229,17 @@ void Scheduler::settle(Turn& turn, std::unique_lock<std::mutex>& lock) {
   const Duration work = turn.charged_until - before;
   const Duration waited = take_wait_for_core();
   lock.lock();
-  pace_.note_work(work, waited, Clock::now());
-  turn.account->usage.add(work, Clock::now());
+  const auto now = Clock::now();
+  paces_[turn.priority].note_work(work, waited, now);
+  if (!is_dear(turn.rank.size)) (turn.priority == kHigh ? cheap_ : floods_).charge(turn.user, work);
   if (turn.loan) return;  // The lender counts as running.
-  if (--running_[turn.lane] <= cores_ / 2 && turn.lane == kShort && queues_[kShort].empty())
-    short_work_ebbed_.notify_all();
+  paces_[turn.priority].count_units(-1, now);
+  if (turn.priority == kLow) {
+    last_low_turn_ = {now, turn.rank.place};
+    return;
+  }
+  running_.erase(turn.running);
+  ebbed_[cheap_.empty() ? kLow : kHigh].notify_all();
 }
 
 // The first turn is measured in processor time, so that neither a slow disk nor a busy machine makes a small
@@ -240,19 +256,21 @@ bool Scheduler::can_give_way() { return own_niceness != 0; }
 
 void Scheduler::give_way(const std::stop_token& stop) {
   Turn& turn = *own_turn_;
-  const std::string& user = turn.account->user;
   std::unique_lock lock(mutex_, std::defer_lock);
   settle(turn, lock);
-  turn.account = &account_of(user, /*long_running=*/true);
   lock.unlock();
-  // A thread can't get its priority back, so this one leaves its lane for good.
+  // A thread can't get its priority back, so this one leaves its set for good.
   if (!turn.loan) {
-    threads_[turn.lane].leave();
-    own_niceness = kNiceness[kLong];
+    threads_[std::exchange(turn.priority, kLow)].leave();
+    own_niceness = kNiceness[kLow];
     setpriority(PRIO_PROCESS, gettid(), own_niceness);
   }
+  // Nothing shows how far the unit has got, so it is taken to be as long as its work so far can prove.
+  turn.rank.size = std::max(turn.rank.size,
+                            ranked_size(Duration::max(), (turn.charged_until - turn.charged_from) / cores_));
   const auto last = std::exchange(turn.loan, std::make_shared<Loan>());
-  post(user, /*long_running=*/true, turn.began, [next = turn.loan] { next->lend(); });
+  lock.lock();
+  queue({turn.user, turn.rank, [next = turn.loan] { next->lend(); }, stop, /*has_begun=*/true}, lock);
   if (last) last->give_back();
   turn.loan->borrow(stop);
   turn.lasts_until = Clock::now() + kLentTime;

@@ -31,8 +31,12 @@ proto::SliceCall to_message(const Query& query) {
   return message;
 }
 
-proto::Pace to_message(DiskWork disk, const Pace& pace) {
+// Of a SliceReply or an EffortReply.
+proto::Pace pace_of(const auto& reply) {
+  const DiskWork& disk = reply.disk;
+  const Pace& pace = reply.pace;
   proto::Pace message;
+  message.set_size_ns(reply.size / 1ns);
   message.set_disk_delivered_ns(disk.delivered / 1ns);
   message.set_disk_slowness(disk.slowness);
   message.set_stretch(pace.stretch);
@@ -40,10 +44,14 @@ proto::Pace to_message(DiskWork disk, const Pace& pace) {
   return message;
 }
 
-void from_message(const proto::Pace& message, DiskWork& disk, Pace& pace) {
-  disk = {message.disk_delivered_ns() * 1ns, std::max(1.0F, message.disk_slowness())};
+void take_pace(const proto::Pace& message, auto& reply) {
+  Pace& pace = reply.pace;
+  reply.size = message.size_ns() * 1ns;
+  reply.disk = {message.disk_delivered_ns() * 1ns, std::max(1.0F, message.disk_slowness())};
   pace.stretch = std::max(1.0F, message.stretch());
-  for (auto&& [wait, sent] : std::views::zip(pace.waits, message.waits_ms())) wait = sent * 1ms;
+  // Release 0.9.0 has fewer lanes.
+  for (int lane = 0; std::cmp_less(lane, kLanes) && !message.waits_ms().empty(); ++lane)
+    pace.waits[lane] = message.waits_ms(std::min(lane, message.waits_ms_size() - 1)) * 1ms;
 }
 
 Bytes unpacked(Bytes piece, Type type, size_t rows) {
@@ -87,8 +95,11 @@ Bytes encode(const Query& query) { return to_message(query).SerializeAsString();
 Bytes encode(const SliceCall& call) {
   proto::SliceCall message = to_message(call.query);
   message.set_id(call.id);
-  message.set_age_ns((Clock::now() - call.began) / 1ns);
-  message.set_long_running(call.long_running);
+  message.set_age_ns((Clock::now() - call.rank.began) / 1ns);
+  message.set_long_running(is_dear(call.rank.size));
+  message.set_size_ns(call.rank.size / 1ns);
+  message.set_share(call.share);
+  message.set_place_ns(call.rank.place / 1ns);
   message.set_may_decline(call.may_decline);
   message.set_may_leave_out(call.may_leave_out);
   message.mutable_slices()->Reserve(3 * call.slices.size());
@@ -111,13 +122,21 @@ SliceCall decode_call(const Bytes& bytes) {
   SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request(), level,
                            message.shape(), message.search_id()},
                  .id = message.id(),
-                 .began = Clock::now() - message.age_ns() * 1ns,
-                 .long_running = message.long_running(),
+                 .rank = {message.size_ns() * 1ns, Clock::now() - message.age_ns() * 1ns},
+                 .has_size = message.has_size_ns() || message.long_running(),
                  .may_decline = message.may_decline(),
                  .may_leave_out = message.may_leave_out(),
                  .byte_budget = message.byte_budget(),
                  .work_before = message.work_before_ns() * 1ns,
                  .stretch = std::max(1.0F, message.stretch())};
+  if (message.has_size_ns()) {
+    call.rank.place = message.place_ns() * 1ns;
+    call.share = message.share();
+  } else {
+    call.share = call.work_before == 0s ? 1 : 0;
+    call.rank.place -= message.age_ns() * 1ns;
+    if (message.long_running()) call.rank.size = ranked_size(Duration::max(), call.work_before / 16);
+  }
   if (message.has_most_slowness()) call.most_slowness = message.most_slowness();
   for (int i = 0; i < message.slices_size(); i += 3) {
     call.slices.push_back({{message.slices(i), message.slices(i + 1)}, message.slices(i + 2)});
@@ -131,7 +150,7 @@ Bytes encode(SliceReply reply) {
   message.set_work_ns(reply.work / 1ns);
   message.set_busy(reply.busy);
   message.set_declined(reply.declined);
-  *message.mutable_pace() = to_message(reply.disk, reply.pace);
+  *message.mutable_pace() = pace_of(reply);
   for (const Span& span : reply.spans) {
     for (uint64_t number : {span.from.prompt, span.from.delayed, span.rows ? *span.rows + 1 : 0})
       message.add_spans(number);
@@ -157,7 +176,7 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
                    .work = message.work_ns() * 1ns,
                    .busy = message.busy(),
                    .declined = message.declined()};
-  from_message(message.pace(), reply.disk, reply.pace);
+  take_pace(message.pace(), reply);
   uint64_t key = 0;
   for (int i = 0; i < message.tally_size(); i += 2)
     reply.tally[key += message.tally(i)] = message.tally(i + 1);
@@ -183,8 +202,10 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
 }
 
 Bytes encode(const EffortReply& reply) {
-  return Bytes(bytes_of(std::span(&reply.work, 1))) + Bytes(kUnusedBytes, 0) +
-         to_message(reply.disk, reply.pace).SerializeAsString() + (reply.busy ? kBusyMark : kIdleMark);
+  proto::Pace pace = pace_of(reply);
+  pace.set_is_in_line(reply.is_in_line);
+  return Bytes(bytes_of(std::span(&reply.work, 1))) + Bytes(kUnusedBytes, 0) + pace.SerializeAsString() +
+         (reply.busy ? kBusyMark : kIdleMark);
 }
 
 EffortReply decode_effort(std::string_view bytes) {
@@ -194,7 +215,10 @@ EffortReply decode_effort(std::string_view bytes) {
                       kUnusedBytes);
   reply.busy = bytes.back() == kBusyMark;
   bytes.remove_suffix(1);
-  if (proto::Pace pace; pace.ParseFromString(bytes)) from_message(pace, reply.disk, reply.pace);
+  if (proto::Pace pace; pace.ParseFromString(bytes)) {
+    take_pace(pace, reply);
+    reply.is_in_line = pace.is_in_line();
+  }
   return reply;
 }
 

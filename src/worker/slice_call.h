@@ -35,17 +35,17 @@ struct Query {
 
 struct SliceCall {
   Query query;
-  uint64_t id = 0;                         // Random.
-  Clock::time_point began = Clock::now();  // The search. It travels as an age.
-  bool long_running = false;
-  bool may_decline = false;            // Slices for which the node is not warm yet.
-  bool may_leave_out = false;          // The gateway knows of SliceReply::left_out.
-  size_t byte_budget = 0;              // The node starts no more pages once it has this many bytes of rows.
-  std::vector<Slice> slices;           // Disjoint and in order.
+  uint64_t id = 0;  // Random.
+  Rank rank;
+  float share = 0;             // Of a search's first call to the node: its rows, beside the mean node's.
+  bool has_size = true;        // A gateway of release 0.9.0 tells only whether its search is dear.
+  bool may_decline = false;    // Slices for which the node is not warm yet.
+  bool may_leave_out = false;  // The gateway knows of SliceReply::left_out.
+  size_t byte_budget = 0;      // The node starts no more pages once it has this many bytes of rows.
+  std::vector<Slice> slices;   // Disjoint and in order.
   float most_slowness = kAnySlowness;  // A node whose disk is slower hands all slices back.
   Duration work_before{};              // What the node has already done for the search.
   float stretch = 1;                   // Of the gateway's node: see CorePace.
-  Duration short_work = kShortWork;    // As the node's own Forecast gives it. It does not travel.
 };
 
 // A part of a slice, which ends where the next span starts or where the slice does.
@@ -70,6 +70,7 @@ struct SliceReply {
   bool declined = false;    // Some spans are still to do because the node is not warm yet.
   DiskWork disk;
   Pace pace;
+  Duration size{};  // Of the search, as this node foresees it. Release 0.9.0 gives none.
 };
 
 // What a SliceReply would say so far.
@@ -78,6 +79,8 @@ struct EffortReply {
   bool busy = false;
   DiskWork disk;
   Pace pace;
+  Duration size{};
+  bool is_in_line = false;  // The call waits for other dear searches, and those get on.
 };
 
 // A reply with all slices still to do.

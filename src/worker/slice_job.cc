@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kUnitTime = 3ms;
 // The first runner works alone for this long: ten times what it costs to wake another.
 constexpr Duration kWorthHelp = 1ms;
+// A call's size is foreseen from its rows and its work after the first unit, once it has had so much more.
+constexpr Duration kTellingWork = 10ms;
+// A call that is handed back for its size first has this many times the work of all before it.
+constexpr int kGrowth = 3;
 // The next call must plan again, so this one works at least so many times as long as that took.
 constexpr int kWorkPerPlanning = 4;
 // For a place in the budget. The gateway takes a call for lost when it has had no work for somewhat longer.
@@ -27,6 +31,8 @@ struct Dropped : std::exception {};
 // A page that outlasts its turn needs a place in the budget. If it gets none it is dropped, and the job goes
 // on with a runner for each place that it has. With none at all, it waits for one and holds no page
 // meanwhile.
+//
+// A call that proves dearer than its rank says goes back early, for the gateway to rank the search anew.
 class Job : public std::enable_shared_from_this<Job> {
  public:
   Job(const SliceCall& call, std::shared_ptr<const Timeline> timeline, Plans& plans, SegmentCache& cache,
@@ -38,13 +44,16 @@ class Job : public std::enable_shared_from_this<Job> {
         scheduler_(scheduler),
         budget_(budget),
         effort_(std::move(effort)),
-        abandoned_(std::move(abandoned)) {}
+        abandoned_(std::move(abandoned)) {
+    effort_->size = call.rank.size;
+  }
 
   void start() {
     std::unique_lock lock(mutex_);
     const Timeline& timeline = *timeline_;
     for (Slice slice : call_.slices) {
       check(slice.end <= timeline.rows(), "a slice lies within its snapshot");
+      rows_left_ += slice.end - slice.from.prompt;
       while (slice.from.prompt < slice.end) {
         const Timeline::Segment& segment = timeline.segments[timeline.segment_of(slice.from.prompt)];
         const uint64_t end = std::min(slice.end, segment.first_row + segment.rows);
@@ -55,12 +64,10 @@ class Job : public std::enable_shared_from_this<Job> {
     page_bytes_ = std::clamp(call_.byte_budget / std::clamp<size_t>(todo_.size(), 1, scheduler_.cores()),
                              kLeastPageBytes, kMostPageBytes);
     lock.unlock();
-    if (!call_.long_running) {
-      scheduler_.run_here_if_idle(call_.query.user, call_.began, [this] {
-        runners_ = 1;
-        run_unit();
-      });
-    }
+    scheduler_.run_here_if_idle(call_.query.user, call_.rank, [this] {
+      runners_ = 1;
+      run_unit();
+    });
     lock.lock();
     add_runners();
   }
@@ -86,6 +93,12 @@ class Job : public std::enable_shared_from_this<Job> {
     if (failure_) std::rethrow_exception(failure_);
 
     SliceReply reply{.tally = std::move(tally_), .work = effort_->spent()};
+    const Duration had = for_each_core(call_.work_before + reply.work);
+    reply.size = todo_.empty() ? had : std::max(had, foreseen_.value_or(effort_->size));
+    // A search that keeps the disk for a whole call is dear too, however little it computes.
+    if (!todo_.empty() &&
+        in_units_ - scheduler_.most_stretch() * for_each_core(reply.work) > kSliceWorkTime / 2)
+      reply.size = std::max(reply.size, kDear);
     std::vector<TableRange> ranges;
     for (const auto& [from, rows] : done_) {
       reply.spans.push_back({from, rows.rows});
@@ -98,6 +111,24 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
  private:
+  Duration for_each_core(Duration work) const { return work / scheduler_.cores(); }
+
+  // The first unit also plans, and sets up what the others share.
+  void foresee() {
+    const Duration spent = effort_->spent();
+    if (!after_first_unit_) after_first_unit_ = {spent, rows_left_};
+    const auto [first_work, first_left] = *after_first_unit_;
+    if (spent - first_work < kTellingWork) return;
+    const double times = std::min(1.0 * rows_left_ / std::max<uint64_t>(first_left - rows_left_, 1), 1e6);
+    const Duration had = for_each_core(call_.work_before + spent);
+    foreseen_ = had + for_each_core(duration_cast<Duration>(times * (spent - first_work)));
+    const Duration size = ranked_size(*foreseen_, had);
+    if (is_dear(size) && size > call_.rank.size && spent >= kGrowth * call_.work_before) closed_ = true;
+    // The gateway has only guessed. Unless it is far off, all nodes keep the same order.
+    if (call_.work_before == 0s && !is_dear(effort_->size))
+      effort_->size = is_far_less(call_.rank.size, size) ? size : call_.rank.size;
+  }
+
   bool wants_work() const {
     return !closed_ && !failure_ && most_runners_ > 0 && !todo_.empty() && bytes_ < call_.byte_budget;
   }
@@ -106,8 +137,10 @@ class Job : public std::enable_shared_from_this<Job> {
     auto over = [this] { return running_ == 0 && !wants_work(); };
     if (!rested_.wait_for(lock, abandoned_, kSliceWorkTime, over)) {
       rested_.wait(lock, abandoned_, [&] { return (first_turn_ && plan_repaid_) || over(); });
-      // Short work takes one call, however scarce the cores are.
-      const auto time = std::max(kSliceWorkTime, duration_cast<Duration>(call_.short_work * call_.stretch));
+      // A cheap search takes one call, however scarce the cores are.
+      const Duration work =
+          is_dear(call_.rank.size) ? kShortWork : std::clamp(16 * call_.rank.size, kShortWork, kDear);
+      const auto time = std::max(kSliceWorkTime, duration_cast<Duration>(work * call_.stretch));
       if (first_turn_ && plan_repaid_)
         rested_.wait_until(lock, abandoned_, std::max(*first_turn_ + time, *plan_repaid_), over);
     }
@@ -140,10 +173,9 @@ class Job : public std::enable_shared_from_this<Job> {
   void add_runners() {
     while (wants_work() && runners_ < std::min(alone_ ? 1 : most_runners_, running_ + todo_.size())) {
       ++runners_;
-      const bool is_long = call_.long_running || call_.work_before + effort_->spent() > call_.short_work;
       scheduler_.post(
-          call_.query.user, is_long, call_.began, [job = shared_from_this()] { job->run_unit(); },
-          call_.short_work);
+          call_.query.user, {effort_->size, call_.rank.began, call_.rank.place},
+          [job = shared_from_this()] { job->run_unit(); }, abandoned_);
     }
   }
 
@@ -183,6 +215,8 @@ class Job : public std::enable_shared_from_this<Job> {
       if (placed && --placed_pages_ > 0) places_.pop_back();
     }
     effort_->end();
+    in_units_ += for_each_core(Clock::now() - start);
+    if (wants_work()) foresee();
     --runners_;
     add_runners();
     if (running_ == 0 && !wants_work()) rested_.notify_all();
@@ -210,6 +244,7 @@ class Job : public std::enable_shared_from_this<Job> {
       placed = true;
       ++placed_pages_;
     }
+    effort_->size = std::max<Duration>(effort_->size, kDear);
     lock.unlock();
     scheduler_.give_way(abandoned_);
   }
@@ -218,6 +253,7 @@ class Job : public std::enable_shared_from_this<Job> {
     const bool full = page.rows.bytes() >= page_bytes_;
     bytes_ += page.rows.bytes();
     add(tally_, page.tally);
+    rows_left_ -= std::min(page.resume ? page.resume->prompt : slice.end, slice.end) - slice.from.prompt;
     done_.emplace_hint(done_.end(), slice.from, std::move(page.rows));
     if (!page.resume || page.resume->prompt >= slice.end) return;
     check(*page.resume > slice.from, "a page makes progress");
@@ -257,6 +293,10 @@ class Job : public std::enable_shared_from_this<Job> {
   std::map<Cursor, Table> done_;
   Tally tally_;
   size_t bytes_ = 0;
+  Duration in_units_{};  // By the clock, for each core.
+  uint64_t rows_left_ = 0;
+  std::optional<std::pair<Duration, uint64_t>> after_first_unit_;  // The call's work, and the rows left.
+  std::optional<Duration> foreseen_;                               // The search's size.
   Admission::Ticket bins_;
   std::vector<SearchBudget::Place>
       places_;  // One for each placed page. The job keeps the last until it ends.

@@ -16,7 +16,6 @@ Worker::Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& disk, co
       slice_calls_(counters["slice_calls"]),
       running_(counters["slice_calls_running"]),
       disk_(disk),
-      forecast_(cores),
       budget_(cores),
       scheduler_(cores, backlog_) {
   transport.serve(std::string(kSliceMethod), std::bind_front(&Worker::work, this));
@@ -28,14 +27,13 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   ++running_;
   const std::shared_ptr<void> ended(nullptr, [this](void*) { --running_; });
   SliceCall call = decode_call(request);
-  const Admission::Ticket counted = backlog_.admit(call.query.user);
+  if (!call.has_size) call.rank.size = forecast_.size(call.query.user, call.query.shape);
+  const Admission::Ticket counted = (is_dear(call.rank.size) ? line_ : backlog_).admit(call.query.user);
   const auto effort = new_effort(call);
-  const Duration expected = forecast_.work(call.query.user, call.query.shape);
-  if (!call.long_running) call.short_work = forecast_.short_work(expected);
-  Forecast::Ticket foreseen = forecast_.take(
-      expected, Clock::now(), [&] { return call.work_before + effort->spent(); }, call.query.user,
-      call.long_running ? 0s : call.short_work);
-  call.began += Scheduler::yields(expected, call.work_before);
+  auto progress = [&] {
+    return Forecast::Progress{effort->size, (call.work_before + effort->spent()) / scheduler_.cores()};
+  };
+  Forecast::Ticket foreseen = forecast_.take(Clock::now(), progress, call.query.user);
   auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
   if (const DiskWork disk = effort->disk_work(); disk.slowness > call.most_slowness)
     return encode(handed_back(call, disk));
@@ -48,11 +46,14 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   for (const Slice& slice : declined) reply.spans.push_back({slice.from});
   std::ranges::inplace_merge(reply.spans, reply.spans.end() - std::ssize(declined), {}, &Span::from);
   if (call.may_leave_out) leave_out_empty(reply, asked);
-  if (call.work_before < kLongWork && declined.empty() && !abandoned.stop_requested())
-    forecast_.learn(call.query.user, call.query.shape, call.work_before + reply.work, is_finished(reply));
+  // A small share is mostly the work of any call.
+  if (call.share >= 0.5 && reply.work > 0s && declined.empty() && !abandoned.stop_requested()) {
+    forecast_.learn(call.query.user, call.query.shape, duration_cast<Duration>(reply.size / call.share),
+                    is_finished(reply));
+  }
   foreseen.reset();
   reply.pace = pace();
-  reply.busy = effort->is_amid_work(scheduler_.cores(), reply.pace.stretch);
+  reply.busy = effort->is_amid_work(scheduler_.cores(), most_stretch());
   reply.disk = effort->disk_work();
   seal_.apply(reply.rows);
   return encode(std::move(reply));
@@ -60,11 +61,11 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
 
 std::shared_ptr<Effort> Worker::new_effort(const SliceCall& call) {
   std::lock_guard lock(mutex_);
-  const auto entry =
-      efforts_.emplace(std::piecewise_construct, std::tuple(call.id), std::tie(disk_, call.stretch));
-  return {&entry->second, [this, entry](Effort*) {
+  const auto entry = calls_.emplace(std::piecewise_construct, std::tuple(call.id), std::tie(disk_, call));
+  entry->second.effort.size = call.rank.size;
+  return {&entry->second.effort, [this, entry](Effort*) {
             std::lock_guard lock(mutex_);
-            efforts_.erase(entry);
+            calls_.erase(entry);
           }};
 }
 
@@ -73,11 +74,13 @@ Bytes Worker::tell_effort(const Bytes& request, const std::stop_token&) {
   request.copy(room_in(std::span(&call, 1)).data(), sizeof call);
   const Pace own = pace();
   std::lock_guard lock(mutex_);
-  const auto found = efforts_.find(call);
-  if (found == efforts_.end()) return encode(EffortReply{.pace = own});
-  const Effort& effort = found->second;
-  return encode(EffortReply{effort.spent(), effort.is_amid_work(scheduler_.cores(), own.stretch),
-                            effort.disk_work(), own});
+  const auto found = calls_.find(call);
+  if (found == calls_.end()) return encode(EffortReply{.pace = own});
+  const auto& [effort, rank] = found->second;
+  const bool is_in_line = is_dear(effort.size) && !effort.has_thread() && scheduler_.serves_others(rank);
+  return encode(EffortReply{effort.spent(),
+                            is_in_line || effort.is_amid_work(scheduler_.cores(), most_stretch()),
+                            effort.disk_work(), own, effort.size, is_in_line});
 }
 
 }  // namespace corrow

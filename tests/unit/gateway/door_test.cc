@@ -22,8 +22,9 @@ class DoorTest : public testing::Test {
 
   Answer knock(const std::string& user, uint64_t shape = 1) {
     try {
-      const auto outlooks = paces.outlook_of_new(user, lane_of(forecast.work(user, shape)), roster, now);
-      tickets.push_back(door.let_in(user, outlooks, [this] { return ++plans, holders; }));
+      const Duration size = forecast.size(user, shape);
+      const auto outlooks = paces.outlook_of_new(user, lane_of(size), roster, now);
+      tickets.push_back(door.let_in(user, size, outlooks, [this] { return ++plans, holders; }));
       return kLetIn;
     } catch (const Overloaded&) {
       return kOverloaded;
@@ -36,7 +37,7 @@ class DoorTest : public testing::Test {
   void queue(int count, Duration work, Duration age = -1h, Duration had = 0s, uint64_t shape = 1) {
     forecast.learn("flooder", shape, work);
     for (; count > 0; --count)
-      calls.push_back(forecast.take(work, Clock::now() - age, [had] { return had; }));
+      calls.push_back(forecast.take(Clock::now() - age, [=] { return Forecast::Progress{work, had}; }));
   }
 
   void hear(NodeId node, Duration wait) {
@@ -50,12 +51,13 @@ class DoorTest : public testing::Test {
   std::vector<Holders> holders = {{0, 1, 2}, {3, 4, 5}};
   int plans = 0;
   Admission backlog{"calls", {.each_user = 1000, .all = 1000}};
+  Admission line{"calls", {.each_user = 1000, .all = 1000}};
   Counter refused = 0;
   float stretch = 1;
-  Forecast forecast{1};
+  Forecast forecast;
   Paces paces{[this] { return forecast.pace(stretch); }};
   Health health;
-  Door door{health, backlog, refused};
+  Door door{health, backlog, line, refused};
   std::vector<Admission::Ticket> tickets;
   std::vector<Forecast::Ticket> calls;
 };
@@ -71,9 +73,9 @@ TEST_F(DoorTest, ABurstIsBoundedBeforeAnyOfItReachesTheNodes) {
 TEST_F(DoorTest, TheRoomThatOneSearchTakesIsNotGivenToThoseWhoAskNext) {
   for (NodeId node = 1; node < 6; ++node) hear(node, 0s);
   for (int user = 0; user < 50; ++user) {
-    if (knock(std::to_string(user)) == kLetIn) queue(1, 400ms);
+    if (knock(std::to_string(user)) == kLetIn) queue(1, 120ms);
   }
-  EXPECT_EQ(tickets.size(), 3);
+  EXPECT_EQ(tickets.size(), 9);
 }
 
 TEST_F(DoorTest, OtherGatewaysSearchesCountAndUsersWithNoneComeFirst) {
@@ -144,7 +146,7 @@ TEST_F(DoorTest, AWaitThatNoNodeSeesCountsForSearchesThatAreNoCheaper) {
 TEST_F(DoorTest, TheWaitsOfOneUsersFloodAreTheirOwn) {
   for (int search = 0; search < 16; ++search) {
     calls.push_back(paces.note_waiting("flooder", 4, now - 3s));
-    calls.push_back(forecast.take(10ms, now - 3s, [] { return 0s; }, "flooder"));
+    calls.push_back(forecast.take(now - 3s, [] { return Forecast::Progress{10ms}; }, "flooder"));
   }
   EXPECT_EQ(paces.least_wait("flooder", 4, now), 3s);
   EXPECT_EQ(paces.least_wait("analyst", 4, now), 0s);
@@ -159,9 +161,9 @@ TEST_F(DoorTest, OneUsersFloodShutsNobodyElseOut) {
   EXPECT_EQ(knock("analyst"), kFullShare);
 }
 
-TEST_F(DoorTest, DearSearchesAreRefusedWhileCheapOnesGetIn) {
+TEST_F(DoorTest, DearerSearchesWaitLongerButAreRefusedWhileCheapOnesGetIn) {
   forecast.learn("someone", shape_of_text("event in (1, 2)"), 2ms);
-  queue(5, 200ms, -1h, 0s, shape_of_text("energy ** 1.1 > 2"));
+  queue(8, 200ms, -1h, 0s, shape_of_text("energy ** 1.1 > 2"));
   EXPECT_EQ(knock("first", shape_of_text("energy ** 0.95 > 12")), kOverloaded);
   EXPECT_EQ(knock("second", shape_of_text("event in (10, 20, 30)")), kLetIn);
   calls.pop_back();
@@ -178,6 +180,23 @@ TEST_F(DoorTest, AlsoIfTheyLookAlike) {
 TEST_F(DoorTest, SearchesOfHoursShutNobodyOut) {
   queue(500, 500ms, 1min, 1s);
   EXPECT_EQ(knock("analyst"), kLetIn);
+}
+
+TEST_F(DoorTest, DearSearchesWaitInALineWithRoomForEachUserAndShutNoCheapOneOut) {
+  auto join = [this](const std::string& user) {
+    try {
+      for (size_t own = 0;; ++own) {
+        EXPECT_EQ(door.join_line(user), own);
+        tickets.push_back(line.admit(user));
+      }
+    } catch (const Overloaded&) {
+      return line.count(user);
+    }
+  };
+  EXPECT_EQ(join("ada"), 64);
+  EXPECT_EQ(join("bob"), 64);
+  EXPECT_EQ(join("eve"), 1);
+  EXPECT_EQ(knock("ada"), kLetIn);
 }
 
 TEST_F(DoorTest, SearchesThatAreOldFromWaitingCount) {

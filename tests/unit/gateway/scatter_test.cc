@@ -106,7 +106,7 @@ class ScatterTest : public testing::Test {
       return encode(std::move(reply));
     }
     for (const Slice& slice : call.slices) ++asked[slice.from.prompt][node];
-    long_calls += call.long_running;
+    long_calls += is_dear(call.rank.size);
     trouble(node, abandoned);
     const size_t done = node == crawler ? 1 : call.slices.size();
     SliceReply reply{.tally = {{0, done}},
@@ -114,7 +114,8 @@ class ScatterTest : public testing::Test {
                      .work = node == crawler ? crawler_work : work_of_others,
                      .busy = busy,
                      .disk = disk_of(node),
-                     .pace = pace_of(node)};
+                     .pace = pace_of(node),
+                     .size = size_of(node)};
     for (const auto& [slice, row] : std::views::zip(call.slices, reply.rows.columns[0].values<uint64_t>())) {
       reply.spans.push_back({slice.from, 1});
       row = slice.from.prompt;
@@ -137,8 +138,9 @@ class ScatterTest : public testing::Test {
   std::function<void(NodeId, const std::stop_token&)> trouble;
   std::function<DiskWork(NodeId)> disk_of = [](NodeId) { return DiskWork(); };
   std::function<Pace(NodeId)> pace_of = [](NodeId) { return Pace(); };
+  std::function<Duration(NodeId)> size_of = [](NodeId) { return 1us; };
   Paces paces{[] { return Pace(); }};
-  Forecast forecast{1};
+  Forecast forecast;
   std::array<std::array<std::atomic<int>, kNodes>, kSegments> asked{};
   std::atomic<int> long_calls = 0;
   std::optional<NodeId> crawler;  // It does one slice a call, and hardly computes.
@@ -432,7 +434,7 @@ TEST_F(ScatterTest, AFurtherCallIsLongOnlyAfterMuchWork) {
   // Only the crawler has slices, and no other holder.
   ring.copies = 1;
   std::erase_if(slices, [](const Slice& slice) { return slice.from.prompt % kNodes != 5; });
-  for (const Duration work : {1ms, 40ms}) {
+  for (const Duration work : {1ms, 600ms}) {
     crawler_work = work;
     calls = long_calls = 0;
     Scatter scatter({}, timeline, kSchema, slices, Ledger(kSegments), context());
@@ -457,8 +459,31 @@ TEST_F(ScatterTest, NorAfterALongWaitForACore) {
     if (node == crawler && !waited.test_and_set()) sleep_for(kSliceWorkTime, abandoned);
   };
   stretch = 100;
+  work_of_others = 100ms;
   expect_each_pair_once();
   EXPECT_EQ(long_calls, 0);
+}
+
+TEST_F(DealTest, ASearchIsDearByItsMedianNodeAndNotByABurstOnOne) {
+  crawler = 5;
+  crawler_work = 1ms;
+  work_of_others = 1ms;
+  size_of = [](NodeId node) { return node == 5 ? Duration(1h) : 1ms; };
+  expect_each_pair_once();
+  EXPECT_EQ(long_calls, 0);
+  trouble = [](NodeId node, const std::stop_token& abandoned) {
+    sleep_for(node == 5 ? 20ms : 0ms, abandoned);
+  };
+  size_of = [](NodeId) { return 1h; };
+  EXPECT_TRUE(eventually([this] { return expect_each_pair_once(), long_calls > 0; }));
+}
+
+TEST_F(ProbationTest, ADearSearchGoesRoundANodeButAccusesNone) {
+  forecast.learn("", 0, 1h);
+  size_of = [](NodeId) { return 1h; };
+  expect_each_pair_once();
+  EXPECT_GT(hedged, 0);
+  EXPECT_EQ(counters["probations"], 0);
 }
 
 TEST_F(ScatterTest, HoldersThatComeUpDuringASearchTakeTheirSlices) {

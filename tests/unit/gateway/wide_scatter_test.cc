@@ -176,7 +176,7 @@ class WideScatterTest : public testing::Test {
   std::shared_ptr<cluster::Roster> roster = std::make_shared<cluster::Roster>();
   std::vector<Paces::Costs> told;
   Paces paces{[] { return Pace(); }, [this](const Paces::Costs& costs) { told.push_back(costs); }};
-  Forecast forecast{1};
+  Forecast forecast;
   Allowance allowance;
   Counters counters;
   Scatter::Counts counts{counters};

@@ -17,22 +17,24 @@ class ForecastTest : public testing::TestWithParam<Duration> {
   }
 
   void take(const std::string& user, uint64_t shape, Duration had, Duration age = 1min) {
-    const Duration work = forecast.work(user, shape);
-    calls.push_back(
-        forecast.take(work, Clock::now() - age, [had] { return had; }, user, forecast.short_work(work)));
+    const Forecast::Progress progress{forecast.size(user, shape), had};
+    calls.push_back(forecast.take(Clock::now() - age, [progress] { return progress; }, user));
   }
-  Duration wait(uint64_t shape) const { return forecast.pace(1).waits[lane_of(forecast.work("new", shape))]; }
+  Duration wait(uint64_t shape) const { return forecast.pace(1).waits[lane_of(forecast.size("new", shape))]; }
 
   const Duration usual = GetParam();
-  Forecast forecast{1};
+  Forecast forecast;
   std::vector<Forecast::Ticket> calls;
 };
 INSTANTIATE_TEST_SUITE_P(SmallAndLargeShares, ForecastTest, testing::Values(20ms, 110ms, 400ms));
 
-TEST_P(ForecastTest, OnlyWhatIsFarDearerThanUsualLosesItsPriority) {
-  EXPECT_GT(forecast.short_work(usual), 2 * usual);
-  EXPECT_GT(forecast.short_work(forecast.work("new", /*shape=*/3)), 2 * usual);
-  EXPECT_EQ(forecast.short_work(forecast.work("new", kDear)), kShortWork);
+TEST_P(ForecastTest, AShapeIsDearOnlyWhileNearlyAllItsSearchesAre) {
+  EXPECT_TRUE(is_dear(forecast.size("new", kDear)));
+  EXPECT_LE(forecast.size("new", /*shape=*/3), usual);
+  for (const char* user : {"someone", "another", "another"}) forecast.learn(user, kUsual, 1h);
+  for (const char* user : {"someone", "another", "new"}) EXPECT_EQ(forecast.size(user, kUsual), usual);
+  forecast.learn("someone", kDear, usual);
+  EXPECT_EQ(forecast.size("new", kDear), usual);
 }
 
 TEST_P(ForecastTest, UsualSearchesCountUntilTheyEndHoweverOld) {
@@ -40,12 +42,22 @@ TEST_P(ForecastTest, UsualSearchesCountUntilTheyEndHoweverOld) {
   EXPECT_EQ(wait(kUsual), 5 * usual);
 }
 
-TEST_P(ForecastTest, DearSearchesKeepOutOnlyTheirLikeAndOneUserCannot) {
-  for (int call = 0; call < 16; ++call) take("scanner", kDear, 2s);
-  EXPECT_LT(wait(kDear), 100ms);
-  for (int user = 0; user < 20; ++user) take(std::to_string(user), kDear, 2s);
-  EXPECT_GT(wait(kDear), 1500ms);
+TEST_P(ForecastTest, DearSearchesCountAgainstNobody) {
+  for (int user = 0; user < 100; ++user) take(std::to_string(user), kDear, user * 1ms);
+  EXPECT_EQ(forecast.pace(1).waits.back(), 0s);
+}
+
+TEST_P(ForecastTest, ADearerCallCountsOnlyOnceItIsOldEnoughToGoFirst) {
+  forecast.learn("someone", /*shape=*/3, 900ms);
+  take("someone", 3, 100ms, /*age=*/0s);
   EXPECT_EQ(wait(kUsual), 0s);
+  take("someone", 3, 100ms, /*age=*/1min);
+  EXPECT_EQ(wait(kUsual), 800ms);
+}
+
+TEST_P(ForecastTest, UsersWhoseSearchesAreAlikeGetOneSize) {
+  forecast.learn("another", kUsual, 3 * usual / 2);
+  EXPECT_EQ(forecast.size("another", kUsual), forecast.size("someone", kUsual));
 }
 
 TEST_P(ForecastTest, AQueueThatIsNotForTheCoresShowsAllTheSame) {
@@ -55,9 +67,9 @@ TEST_P(ForecastTest, AQueueThatIsNotForTheCoresShowsAllTheSame) {
 
 TEST_P(ForecastTest, ACallThatWasCutShortMakesNoSearchSeemCheaper) {
   forecast.learn("someone", kUsual, usual / 10, /*is_whole=*/false);
-  EXPECT_EQ(forecast.work("someone", kUsual), usual);
+  EXPECT_EQ(forecast.size("someone", kUsual), usual);
   forecast.learn("someone", kUsual, 2 * usual, /*is_whole=*/false);
-  EXPECT_GT(forecast.work("someone", kUsual), usual);
+  EXPECT_GT(forecast.size("someone", kUsual), usual);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "worker/scheduler.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -8,17 +8,19 @@
 #include <latch>
 #include <semaphore>
 
+#include "support/eventually.h"
+
 namespace corrow {
 namespace {
 
 Admission no_calls("calls", {});
 
-TEST(Scheduler, ShortWorkRunsWhileLongWorkHoldsEveryThread) {
+TEST(Scheduler, CheapWorkRunsWhileDearWorkHoldsEveryThread) {
   std::latch release(1);
   std::binary_semaphore ran(0);
   Scheduler scheduler(1, no_calls);
-  for (int i = 0; i < 50; ++i) scheduler.post("scanner", true, Clock::now(), [&] { release.wait(); });
-  scheduler.post("analyst", false, Clock::now(), [&] { ran.release(); });
+  for (int i = 0; i < 50; ++i) scheduler.post("scanner", {kDear}, [&] { release.wait(); });
+  scheduler.post("analyst", {}, [&] { ran.release(); });
   EXPECT_TRUE(ran.try_acquire_for(30s));
   release.count_down();
 }
@@ -26,11 +28,11 @@ TEST(Scheduler, ShortWorkRunsWhileLongWorkHoldsEveryThread) {
 TEST(Scheduler, AUnitRunsOnItsCallersThreadOnlyWhileACoreIsFree) {
   Scheduler scheduler(1, no_calls);
   int ran = 0;
-  scheduler.run_here_if_idle("analyst", Clock::now(), [&, caller = gettid()] {
+  scheduler.run_here_if_idle("analyst", {}, [&, caller = gettid()] {
     ++ran;
     EXPECT_EQ(gettid(), caller);
     EXPECT_FALSE(Scheduler::can_give_way());
-    std::jthread([&] { scheduler.run_here_if_idle("another", Clock::now(), [&] { ++ran; }); });
+    std::jthread([&] { scheduler.run_here_if_idle("another", {}, [&] { ++ran; }); });
   });
   EXPECT_EQ(ran, 1);
 }
@@ -41,7 +43,7 @@ TEST(Scheduler, AScriptInALongQueueIsNoFlood) {
   for (int i = 0; i < 50; ++i) tickets[i] = calls.admit(i < 10 ? "script" : std::to_string(i));
   Scheduler scheduler(1, calls);
   bool ran = false;
-  scheduler.run_here_if_idle("script", Clock::now(), [&] { ran = true; });
+  scheduler.run_here_if_idle("script", {}, [&] { ran = true; });
   EXPECT_TRUE(ran);
 }
 
@@ -49,99 +51,60 @@ class Flood : public testing::Test {
  protected:
   static constexpr int kCores = 5;
 
-  Flood() { make_calls(); }
-  ~Flood() override { release_.count_down(); }
-
-  void make_calls() {
+  Flood() {
     for (int i = 0; i < 20; ++i) tickets_.push_back(calls_.admit("flooder"));
   }
+  ~Flood() override { release_.count_down(); }
 
-  bool analyst_is_served(bool long_running) {
-    std::promise<void> served;
-    auto done = served.get_future();
-    scheduler_.post("analyst", long_running, Clock::now(),
-                    [served = std::move(served)]() mutable { served.set_value(); });
-    return done.wait_for(30s) == std::future_status::ready;
-  }
-
-  void flood(bool long_running = true) {
-    for (int i = 0; i < 20; ++i) {
-      scheduler_.post("flooder", long_running, Clock::now(), [this] {
+  void hold_every_core(const std::string& user) {
+    for (int i = 0; i < (user == "flooder" ? 20 : kCores); ++i) {
+      scheduler_.post(user, {}, [this] {
         started_.release();
         release_.wait();
       });
     }
+    for (int i = 0; i < kCores; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
   }
 
   Admission calls_{"calls", {.each_user = 20, .all = 20}};
   std::vector<Admission::Ticket> tickets_;
   std::counting_semaphore<> started_{0};
-  std::latch first_release_{1};
+  std::counting_semaphore<> served_{0};
   std::latch release_{1};
   Scheduler scheduler_{kCores, calls_};
 };
 
-TEST_F(Flood, GetsEveryCoreOfAnIdleNode) {
-  flood();
-  for (int i = 0; i < kCores; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
+TEST_F(Flood, GetsEveryCoreOfAnIdleNodeAndLeavesOthersTheirThreads) {
+  hold_every_core("flooder");
+  scheduler_.post("analyst", {}, [this] { served_.release(); });
+  EXPECT_TRUE(served_.try_acquire_for(30s));
 }
 
-TEST_F(Flood, GetsHalfTheCoresWhileAnotherUserSearches) {
-  scheduler_.post("analyst", false, Clock::now(), [] {});
-  flood();
-  for (int i = 0; i < kCores / 2; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
-  EXPECT_FALSE(started_.try_acquire_for(100ms));
-  EXPECT_TRUE(analyst_is_served(/*long_running=*/true));
-}
-
-TEST_F(Flood, ItsOwnFirstCallsDoNotHideTheOtherUser) {
-  scheduler_.post("analyst", false, Clock::now(), [] {});
-  tickets_.clear();
-  scheduler_.post("flooder", false, Clock::now(), [] {});
-  make_calls();
-  flood();
-  for (int i = 0; i < kCores / 2; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
-  EXPECT_FALSE(started_.try_acquire_for(100ms));
-}
-
-TEST_F(Flood, LeavesTheShortLaneOfAnIdleNodeFree) {
-  flood(/*long_running=*/false);
-  for (int i = 0; i < kCores; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
-  EXPECT_TRUE(analyst_is_served(/*long_running=*/false));
-}
-
-TEST_F(Flood, WhatItQueuedEarlierGivesWayToo) {
-  constexpr int kThreads = kCores + 2;
-  for (int i = 0; i < kThreads; ++i) {
-    scheduler_.post("flooder", true, Clock::now(), [this] {
-      started_.release();
-      first_release_.wait();
-    });
-  }
-  for (int i = 0; i < kThreads; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
-  flood();
-  EXPECT_TRUE(analyst_is_served(/*long_running=*/false));
-  // The scheduler forgets a user after a second, and the flood's threads may wait longer for a core.
-  const std::jthread analyst = run_periodically("analyst", 10ms, [this](const std::stop_token&) {
-    scheduler_.post("analyst", false, Clock::now(), [] {});
-  });
-  first_release_.count_down();
-  for (int i = 0; i < kCores / 2; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
-  EXPECT_FALSE(started_.try_acquire_for(100ms));
-}
-
-TEST_F(Flood, SlowsDownButGoesOnWhileShortWorkNeedsMostCores) {
-  for (int i = 0; i < kCores; ++i) {
-    scheduler_.post("analyst", false, Clock::now(), [this] {
-      started_.release();
-      release_.wait();
-    });
-  }
-  for (int i = 0; i < kCores; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
+TEST_F(Flood, SlowsDownButGoesOnWhileOthersNeedMostCores) {
+  hold_every_core("analyst");
   const auto start = Clock::now();
-  scheduler_.post("analyst", true, start, [] {});  // However long that took, the analyst is still searching.
-  for (int i = 0; i < 10; ++i) scheduler_.post("flooder", true, start, [this] { started_.release(); });
-  for (int i = 0; i < 10; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
+  for (int i = 0; i < 24; ++i) scheduler_.post("flooder", {}, [this] { served_.release(); });
+  for (int i = 0; i < 24; ++i) EXPECT_TRUE(served_.try_acquire_for(30s));
+  EXPECT_GT(Clock::now() - start, 100ms);
+}
+
+class Dearer : public testing::TestWithParam<Duration> {};
+INSTANTIATE_TEST_SUITE_P(Scheduler, Dearer, testing::Values(300ms, kDear));
+
+// A unit that reads from a disk leaves its core free, so no priority in the kernel would hold the others
+// back.
+TEST_P(Dearer, WorkSlowsDownButGoesOnWhileACheapUnitRuns) {
+  constexpr int kUnits = 8;
+  std::latch holding(1), done(kUnits);
+  Scheduler scheduler(1, no_calls);
+  scheduler.post("analyst", {10ms}, [&] {
+    holding.count_down();
+    done.wait();
+  });
+  holding.wait();
+  const auto start = Clock::now();
+  for (int i = 0; i < kUnits; ++i) scheduler.post("scanner", {GetParam()}, [&] { done.count_down(); });
+  done.wait();
   EXPECT_GT(Clock::now() - start, 100ms);
 }
 
@@ -150,10 +113,11 @@ class Endless : public testing::TestWithParam<bool> {
  protected:
   static constexpr int kUnits = 8;
   static constexpr int kThreads = 3;
+  static constexpr int kLineThreads = 2;
 
   Endless() {
     for (int i = 0; i < kUnits; ++i)
-      scheduler_.post("heavy", GetParam(), Clock::now(), [this] { compute(); });
+      scheduler_.post("heavy", {GetParam() ? kDear : 0s}, [this] { compute(); });
     resumed_.wait();
   }
   ~Endless() override {
@@ -164,7 +128,7 @@ class Endless : public testing::TestWithParam<bool> {
   void compute() {
     for (int turn = 0; !stop_.stop_requested(); ++turn) {
       if (turn > 0) {
-        EXPECT_LE(++at_work_, kThreads);
+        EXPECT_LE(++at_work_, kLineThreads);
       }
       if (turn == 1) {
         EXPECT_EQ(getpriority(PRIO_PROCESS, gettid()), std::max(16, niceness_));
@@ -185,13 +149,14 @@ class Endless : public testing::TestWithParam<bool> {
   std::latch ended_{kUnits};
   std::latch release_{1};
   std::latch holding_{kThreads};
+  std::latch line_held_{kLineThreads};
   Scheduler scheduler_{1, no_calls};
 };
 INSTANTIATE_TEST_SUITE_P(Scheduler, Endless, testing::Bool());
 
-TEST_P(Endless, OthersGetEveryThreadOfTheShortLaneAtItsPriority) {
+TEST_P(Endless, OthersGetEveryThreadAtTheHighPriority) {
   for (int i = 0; i < kThreads; ++i) {
-    scheduler_.post("analyst", false, Clock::now(), [this] {
+    scheduler_.post("analyst", {}, [this] {
       EXPECT_EQ(getpriority(PRIO_PROCESS, gettid()), std::max(3, niceness_));
       holding_.arrive_and_wait();
     });
@@ -199,14 +164,14 @@ TEST_P(Endless, OthersGetEveryThreadOfTheShortLaneAtItsPriority) {
   holding_.wait();
 }
 
-TEST_P(Endless, OthersGetLongTurnsAndAStoppedUnitNeedsNone) {
-  for (int i = 0; i < kThreads; ++i) {
-    scheduler_.post("scanner", true, Clock::now(), [this] {
-      holding_.count_down();
+TEST_P(Endless, OthersGetTurnsInTheLineAndAStoppedUnitNeedsNone) {
+  for (int i = 0; i < kLineThreads; ++i) {
+    scheduler_.post("scanner", {kDear}, [this] {
+      line_held_.count_down();
       release_.wait();
     });
   }
-  holding_.wait();
+  line_held_.wait();
   EXPECT_EQ(at_work_, 0);
   stop_.request_stop();
   ended_.wait();
@@ -214,64 +179,87 @@ TEST_P(Endless, OthersGetLongTurnsAndAStoppedUnitNeedsNone) {
 }
 
 TEST(Scheduler, WaitingDoesNotUseUpTheFirstTurn) {
-  Scheduler(1, no_calls).post("analyst", false, Clock::now(), [] {
+  Scheduler(1, no_calls).post("analyst", {}, [] {
     std::this_thread::sleep_for(2 * kShortWork);
     EXPECT_FALSE(Scheduler::turn_is_over());
   });
 }
 
-constexpr int kUsers = 60;
-constexpr int kUnitsEach = 40;
-
-// The users of the first third of all units of long work. `began` is by user.
-std::vector<int> first_long_turns(const std::function<Duration(int)>& began) {
-  constexpr int kThreads = 3;
-  static thread_local Duration worked;
-  std::vector<int> order;
-  {
-    std::latch held(kThreads), queued(1), finished(kUsers * kUnitsEach);
-    Scheduler scheduler(1, no_calls, [] { return worked; });
-    // One thread runs them all, so that they end in the order in which they are chosen.
-    for (int thread = 0; thread < kThreads; ++thread) {
-      scheduler.post("holder", true, Clock::now(), [&, thread] {
-        held.count_down();
-        (thread == 0 ? queued : finished).wait();
+// Units are queued while all threads of the line are held. Then one thread runs them, in the order of its
+// choice.
+class Line : public testing::Test {
+ protected:
+  Line() {
+    for (int call = 0; call < 20; ++call) tickets_.push_back(calls_.admit("flooder"));
+    for (std::latch* until : {&queued_, &ended_}) {
+      scheduler_.post("holder", {kDear}, [this, until] {
+        held_.count_down();
+        until->wait();
       });
     }
-    held.wait();
-    const auto start = Clock::now();
-    for (int unit = 0; unit < kUsers * kUnitsEach; ++unit) {
-      const int user = unit % kUsers;
-      scheduler.post(std::to_string(user), true, start + began(user), [&, user] {
-        worked += 100us;
-        order.push_back(user);
-        finished.count_down();
-      });
-    }
-    queued.count_down();
+    held_.wait();
   }
-  order.resize(order.size() / 3);
-  return order;
+  ~Line() override { ended_.count_down(); }
+
+  void post(char name, const Rank& rank, int units, const std::string& user = "ada",
+            std::stop_token stop = {}) {
+    for (int unit = 0; unit < units; ++unit, ++posted_)
+      scheduler_.post(user, rank, [=, this] { order_ += name, ran_.release(); }, stop);
+  }
+  std::string order() {
+    queued_.count_down();
+    for (int unit = 0; unit < posted_; ++unit) ran_.acquire();
+    return order_;
+  }
+
+  Admission calls_{"calls", {.each_user = 20, .all = 20}};
+  std::vector<Admission::Ticket> tickets_;
+  std::latch held_{2}, queued_{1}, ended_{1};
+  std::counting_semaphore<> ran_{0};
+  int posted_ = 0;
+  std::string order_;
+  Scheduler scheduler_{1, calls_};
+};
+
+TEST_F(Line, DearSearchesEndOneAfterAnotherByTheirPlacesWhateverTheOrderOfTheirCalls) {
+  for (int round = 0; round < 3; ++round) {
+    for (const char name : {'c', 'a', 'b'}) post(name, {.size = 4s, .place = name * 1ns}, 1, {name});
+  }
+  EXPECT_EQ(order(), "aaabbbccc");
 }
 
-TEST(Scheduler, ASearchThatIsTakenForLongDoesNotWaitForThoseThatAre) {
-  constexpr int kLast = kUsers - 1;
-  const auto first_third = first_long_turns([](int user) {
-    return user * 1s + Scheduler::yields(2 * kLongWork, user == kLast ? kShortWork : 2 * kLongWork);
-  });
-  EXPECT_EQ(std::ranges::count(first_third, kLast), kUnitsEach);
+TEST_F(Line, ASearchThatIsTakenForDearDoesNotWaitForThoseThatAre) {
+  post('a', {ranked_size(1h, 1s)}, 2);
+  post('b', {ranked_size(3s, 1s)}, 2);
+  post('c', {ranked_size(1h, 50ms)}, 2);
+  EXPECT_EQ(order(), "ccbbaa");
 }
 
-TEST(Scheduler, OfManyLongSearchesTheOldestFinishFirstAndNoneStandsStill) {
-  const auto first_third = first_long_turns([](int user) { return user * 1us; });
-  EXPECT_EQ(std::ranges::count(first_third, 0), kUnitsEach);
-  for (int user = 0; user < kUsers; ++user) EXPECT_GT(std::ranges::count(first_third, user), 0) << user;
+TEST_F(Line, AFloodGetsEveryOtherTurn) {
+  post('f', {}, 3, "flooder");
+  post('a', {4s}, 3);
+  EXPECT_THAT(order(), testing::AnyOf("afafaf", "fafafa"));
 }
 
-class EitherLane : public testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(Scheduler, EitherLane, testing::Bool());
+TEST_F(Line, WhatIsAbandonedLeavesAtOnce) {
+  std::stop_source abandon;
+  post('a', {4s}, 2);
+  post('b', {64s}, 2, "bob", abandon.get_token());
+  abandon.request_stop();
+  EXPECT_EQ(order(), "bbaa");
+}
 
-TEST_P(EitherLane, ANewcomerGoesAheadOfAQueueThatHasHadItsTurn) {
+TEST_F(Line, ItMovesOnlyForThoseWhoWaitForOthers) {
+  const Rank served{.size = 4s, .place = 1s}, waiting{.size = 4s, .place = 2s};
+  EXPECT_FALSE(scheduler_.serves_others(waiting));
+  post('a', served, 2);
+  order();
+  EXPECT_FALSE(scheduler_.serves_others(served));
+  EXPECT_TRUE(
+      eventually([&] { return scheduler_.post("ada", served, [] {}), scheduler_.serves_others(waiting); }));
+}
+
+TEST(Scheduler, ANewcomerGoesAheadOfAQueueThatHasHadItsTurn) {
   constexpr int kQueued = 200;
   std::counting_semaphore<> turns(0);
   std::atomic<int> finished = 0;
@@ -279,15 +267,14 @@ TEST_P(EitherLane, ANewcomerGoesAheadOfAQueueThatHasHadItsTurn) {
   Scheduler scheduler(1, no_calls);
   const auto arrival = Clock::now();
   for (int i = 0; i < kQueued; ++i) {
-    scheduler.post("flooder", GetParam(), arrival, [&] {
+    scheduler.post("flooder", {.began = arrival}, [&] {
       turns.acquire();
       for (const Duration start = thread_time(); thread_time() - start < 1ms;) {
       }
       ++finished;
     });
   }
-  scheduler.post("newcomer", GetParam(), arrival + 1ms,
-                 [&] { finished_before_newcomer.set_value(finished); });
+  scheduler.post("newcomer", {.began = arrival + 1ms}, [&] { finished_before_newcomer.set_value(finished); });
   turns.release(10);
   auto answer = finished_before_newcomer.get_future();
   EXPECT_EQ(answer.wait_for(30s), std::future_status::ready);

@@ -74,6 +74,22 @@ TEST_F(WideWindows, TakingTurnsChangesNoAnswerAndKeepsNoPlace) {
   EXPECT_EQ(take_all("heavy").size(), places);
 }
 
+// So scarce are the gateway's cores that the call's time never runs out.
+TEST_F(WideWindows, ACallThatProvesDearGoesBackAtOnce) {
+  const Json endless = {
+      {"output", "count"},
+      {"search", {{"window", {"1 ns", "1 h"}}, {"where", "dt * (prompt.energy + delayed.energy) < 1 ns"}}}};
+  const SliceCall call{.query = {.request = endless.dump()},
+                       .byte_budget = 1 << 20,
+                       .slices = Search(endless, snapshot.timeline()).slices(),
+                       .stretch = 1e6};
+  Plans plans;
+  const SliceReply reply = run_slices(call, snapshot.timeline(), plans, snapshot.cache(), scheduler, budget,
+                                      std::make_shared<Effort>(pace), {});
+  EXPECT_FALSE(is_finished(reply));
+  EXPECT_TRUE(is_dear(reply.size));
+}
+
 TEST_F(WideWindows, ACallWithNoPlaceWaitsAndThenManagesWithOne) {
   std::vector<SearchBudget::Place> places = take_all("heavy");
   std::future<int64_t> found = count_once_it_waits();
