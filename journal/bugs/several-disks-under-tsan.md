@@ -24,3 +24,12 @@ With 1.3 cores the clients got next to nothing done during the faults, and the t
 A second reader accepted that the test was wrong, and asked that a disk's outage be stretched with the timers, or its races would narrow. It now is.
 
 Setting more cores aside in ctest was rejected, since that does not hold on a machine that others use.
+
+## The other simulations, on a starved machine
+
+Five of the 24 sanitized shards then failed in CI, on a host that took much of the CPU. Eight shards on seven cores, with 40% stolen, repeated it: seed 6 failed in four tests and seed 7 in one, with the same messages and no wrong answer.
+Seed 6 passed on two cores of its own. So the cause is the same: a call has 100 ms and a write 300 ms, however little CPU the test gets.
+
+Each test now measures at its start how long three threads take for 50 ms of work each. Its timers and its pauses between faults are stretched by that ratio, rounded down, and at most eight times. With over one and a half cores it is the test that it was.
+
+Under TSan, with under half a core each, five of the first six runs of seed 6 passed. So it still needs some CPU: the clients' minute is not stretched.

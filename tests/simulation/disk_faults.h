@@ -64,7 +64,7 @@ class DiskFaults {
         disk->set_state(FaultyDisk::kDead);
     }
     const bool noticed = eventually(is_out);
-    std::this_thread::sleep_for(std::chrono::milliseconds(random_() % 400) * machines_.stretch());
+    machines_.wait(std::chrono::milliseconds(random_() % 400));
     const std::array successors = {disk, disk_with(old), disk_with(nullptr), disk_with(nullptr)};
     life->mount(bay, successors[random_() % successors.size()]);
     disk->set_state(FaultyDisk::kSound);

@@ -14,11 +14,28 @@ constexpr int kStretchOnSeveralDisks = 4;
 #else
 constexpr int kStretchOnSeveralDisks = 1;
 #endif
+constexpr int kMostStretch = 8;
+
+// The nodes' times suit a test that has three cores. This is how many times less it gets now, rounded down.
+int shortage_of_cores() {
+  constexpr Duration kWork = 50ms;
+  const auto work = [&] {
+    for (const Duration begun = thread_time(); thread_time() < begun + kWork;) continue;
+  };
+  const auto start = Clock::now();
+  {
+    const std::array threads{std::jthread(work), std::jthread(work), std::jthread(work)};
+  }
+  return static_cast<int>((Clock::now() - start) / kWork);
+}
 
 }  // namespace
 
 Machines::Machines(uint64_t seed, uint32_t segment_rows, bool coded, bool several_disks)
-    : seed_(seed), stretch_(several_disks ? kStretchOnSeveralDisks : 1), network_(seed) {
+    : seed_(seed),
+      stretch_(
+          std::clamp(shortage_of_cores() * (several_disks ? kStretchOnSeveralDisks : 1), 1, kMostStretch)),
+      network_(seed) {
   options_.cores = 2;
   options_.cache_bytes = 16 << 10;
   options_.datasets.segment_rows = segment_rows;

@@ -62,7 +62,8 @@ class Machines {
   Kv& catalog() { return store_; }
   HeldCommit& held_commit() { return held_commit_; }
 
-  int stretch() const { return stretch_; }
+  // In the nodes' times, which are stretched where the test lacks cores.
+  void wait(Duration time) const { std::this_thread::sleep_for(time * stretch_); }
 
  private:
   void keep_disks(NodeId id, const Life& life);

@@ -114,7 +114,7 @@ class Simulation : public testing::TestWithParam<uint64_t> {
     const NodeId any = random_() % Machines::kCount;
     const size_t which = random_() % victims_.size();
     const NodeId victim = victims_[which];
-    auto pause = [&] { std::this_thread::sleep_for(std::chrono::milliseconds(random_() % 150)); };
+    auto pause = [&] { machines_.wait(std::chrono::milliseconds(random_() % 150)); };
     switch (random_() % 7) {
       case 0:
         machines_.cut_power(any);
@@ -234,7 +234,7 @@ void Simulation::recode_copies() {
     if (++faults == 5) restart(true);
     EXPECT_TRUE(faults < 5 || eventually(has_begun));
     // Long enough for a record to have stood for the grace period.
-    if (faults > 5) std::this_thread::sleep_for(std::chrono::milliseconds(random_() % 600));
+    if (faults > 5) machines_.wait(std::chrono::milliseconds(random_() % 600));
     inject_fault();
   });
 }
@@ -287,7 +287,7 @@ TEST_P(Simulation, KeepsThePromisesWhileSharesRot) {
         if (path.ends_with(Extent::kSuffix)) fault_of([&] { life->disk.damage(path, rot); });
       }
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds(random_() % 150));
+    machines_.wait(std::chrono::milliseconds(random_() % 150));
     inject_fault();
   });
 }
@@ -316,7 +316,7 @@ void Simulation::destroy_holders_during_a_pause(bool they_return_empty) {
   restart();
   HeldCommit& held = machines_.held_commit();
   keep_the_promises([&, faults = 0, turn = static_cast<int>(random_() % kFaults)]() mutable {
-    if (faults++ != turn) return std::this_thread::sleep_for(std::chrono::milliseconds(random_() % 150));
+    if (faults++ != turn) return machines_.wait(std::chrono::milliseconds(random_() % 150));
     restart();  // So that the writers open new volumes.
     held.arm(random_() % 2 ? cluster::kRaw : cluster::kIndex);
     EXPECT_TRUE(eventually([&] { return !held.holders().empty(); }));
