@@ -32,4 +32,4 @@ Seed 6 passed on two cores of its own. So the cause is the same: a call has 100 
 
 Each test now measures at its start how long three threads take for 50 ms of work each. Its timers and its pauses between faults are stretched by that ratio, rounded down, and at most eight times. With over one and a half cores it is the test that it was.
 
-Under TSan, with under half a core each, five of the first six runs of seed 6 passed. So it still needs some CPU: the clients' minute is not stretched.
+Under TSan, with under half a core each, eight of ten runs of seed 6 passed. So it still needs some CPU: the clients' minute is not stretched.
