@@ -9,7 +9,7 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 [unfinished-epoch](unfinished-epoch.md), [recovery-of-many-datasets](recovery-of-many-datasets.md), [declare-lost-asks](declare-lost-asks.md), [lost-batches-recorded](lost-batches-recorded.md),
 [recovery-counts-machines](recovery-counts-machines.md), [restore-drops-removed-tags](restore-drops-removed-tags.md), [review-calls-freed-data-lost](review-calls-freed-data-lost.md), [hold-during-review](hold-during-review.md),
 [draft-in-the-backup](draft-in-the-backup.md), [drains-stop-the-recovery](drains-stop-the-recovery.md), [stopped-cluster-kept-out](stopped-cluster-kept-out.md),
-[resumed-search-never-ends](resumed-search-never-ends.md), [late-reading-denies-its-commit](late-reading-denies-its-commit.md)
+[resumed-search-never-ends](resumed-search-never-ends.md), [late-reading-denies-its-commit](late-reading-denies-its-commit.md), [retired-founder-locks-itself-out](retired-founder-locks-itself-out.md)
 
 ### Writes
 

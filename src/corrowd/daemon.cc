@@ -155,7 +155,9 @@ KeyOptions Daemon::key_options() {
           .stored = read_key_file(key_file_, config_.etcd.cluster_id),
           .keep = [this](const proto::KeyBook& book) {
             etcd_.set_retired(retired_nodes(book));
-            if (revoked_.set(revoked_serials(book))) etcd_.end_connections();
+            // A restore may need a retired founder's vote, which counts only while its node hears its member.
+            const bool is_retired = retired_nodes(book).contains(config_.etcd.self);
+            if (revoked_.set(revoked_serials(book)) && !is_retired) etcd_.end_connections();
             write_key_file(key_file_, config_.etcd.cluster_id, book);
           }};
 }
