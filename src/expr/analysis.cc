@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
+#include <unordered_set>
 
+#include "base/steps.h"
 #include "expr/estimate.h"
 #include "expr/lookup.h"
 
@@ -40,24 +42,75 @@ Range factor(Range product, Range other) {
 }
 
 bool has_input(const Node& node, const Input* input) {
+  take_steps();
   if (node.op == Op::kInput) return !input || node.input == *input;
   return std::ranges::any_of(node.operands, [&](const NodePtr& each) { return has_input(*each, input); });
 }
 
+// Which parts of an expression hold each of its inputs.
+class Paths {
+ public:
+  using Nodes = std::unordered_set<const Node*>;
+
+  explicit Paths(const Node& root) { add(root); }
+
+  Nodes to(const Input& input) const {
+    Nodes nodes;
+    for (auto [leaf, end] = leaves_.equal_range(input); leaf != end; ++leaf) climb(leaf->second, nodes);
+    return nodes;
+  }
+
+ private:
+  void add(const Node& node) {
+    take_steps(kStepsPerNode);
+    if (node.op == Op::kInput) leaves_.emplace(node.input, &node);
+    for (const NodePtr& operand : node.operands) {
+      std::vector<const Node*>& parents = parents_[operand.get()];
+      parents.push_back(&node);
+      if (parents.size() == 1) add(*operand);
+    }
+  }
+
+  void climb(const Node* node, Nodes& nodes) const {
+    take_steps(kStepsPerNode);
+    const auto parents = parents_.find(node);
+    if (nodes.insert(node).second && parents != parents_.end())
+      for (const Node* parent : parents->second) climb(parent, nodes);
+  }
+
+  static constexpr uint64_t kStepsPerNode = 10;
+
+  std::multimap<Input, const Node*> leaves_;
+  std::unordered_map<const Node*, std::vector<const Node*>> parents_;
+};
+
 // Works back from a condition's outcome to the values that one input can have.
 class Narrowing {
  public:
-  Narrowing(const Input& input, const Assumptions& assumptions) : input_(input), assumptions_(assumptions) {}
+  // Given the `paths` to the input, it looks at no other part, and so may miss that nothing passes at all.
+  Narrowing(const Input& input, const Assumptions& assumptions, Estimates& estimates,
+            const Paths::Nodes* paths = nullptr)
+      : input_(input), assumptions_(assumptions), estimates_(estimates), paths_(paths) {}
+
+  ValueSet in_passing_rows(const Node& cut) const {
+    const Estimate possible = possible_values(input_);
+    return intersect(given(cut, true), {{possible.range}, possible.nan});
+  }
 
   ValueSet given(const Node& condition, bool outcome) const {
     using enum Op;
+    take_steps(kStepsPerCondition);
     switch (condition.op) {
       case kAnd:
       case kOr: {
         bool needs_all = (condition.op == kAnd) == outcome;
         ValueSet values = needs_all ? ValueSet::anything() : ValueSet{};
-        for (const NodePtr& operand : condition.operands)
+        for (const NodePtr& operand : condition.operands) {
+          take_steps(1 + values.ranges.size());
+          if (paths_ && !reads(*operand) && needs_all) continue;
           values = (needs_all ? intersect : unite)(values, given(*operand, outcome));
+          if (!needs_all && values.nan && values == ValueSet::anything()) break;
+        }
         return values;
       }
       case kNot:
@@ -71,8 +124,8 @@ class Narrowing {
       case kEqual:
       case kNotEqual:
       case kLessOrGreater:
-        if (assumptions_.empty() && !has_input(condition, &input_) && has_input(condition, nullptr)) break;
-        if (!estimate(condition, assumptions_).can_be(outcome)) return {};
+        if (assumptions_.empty() && !reads(condition) && has_input(condition, nullptr)) break;
+        if (!estimates_.of(condition).can_be(outcome)) return {};
         return intersect(side(condition, outcome, true), side(condition, outcome, false));
         // clang-format off
       case kNumber: case kAdd: case kSubtract: case kMultiply: case kDivide: case kFloorDivide:
@@ -87,11 +140,15 @@ class Narrowing {
   }
 
  private:
+  static constexpr uint64_t kStepsPerCondition = 10;
+
+  bool reads(const Node& node) const { return paths_ ? paths_->contains(&node) : has_input(node, &input_); }
+
   // What a comparison's outcome says of the input through its left or right operand.
   ValueSet side(const Node& comparison, bool outcome, bool left) const {
     const Node& subject = *comparison.operands[left ? 0 : 1];
-    if (!has_input(subject, &input_)) return ValueSet::anything();
-    Estimate other = estimate(*comparison.operands[left ? 1 : 0], assumptions_);
+    if (!reads(subject)) return ValueSet::anything();
+    Estimate other = estimates_.of(*comparison.operands[left ? 1 : 0]);
     Op op = comparison.op;
     bool nan_gives_outcome = outcome == (op == Op::kNotEqual);
     if (nan_gives_outcome && other.nan) return ValueSet::anything();
@@ -117,6 +174,7 @@ class Narrowing {
 
   // The input's values, given that `node` has one of `values`.
   ValueSet inside(const Node& node, const ValueSet& values) const {
+    take_steps(kStepsPerCondition);
     if (node.op == Op::kInput && node.input == input_) return values;
     if (node.op == Op::kAbs || node.op == Op::kNegate) {
       const bool is_abs = node.op == Op::kAbs;
@@ -128,7 +186,7 @@ class Narrowing {
     }
     ValueSet all = ValueSet::anything();
     for (size_t index = 0; takes_loose_limits() && index < node.operands.size(); ++index)
-      if (const Node& operand = *node.operands[index]; has_input(operand, &input_))
+      if (const Node& operand = *node.operands[index]; reads(operand))
         if (const std::optional<ValueSet> own = of_operand(node, index, values))
           all = intersect(all, inside(operand, *own));
     return all;
@@ -164,7 +222,7 @@ class Narrowing {
     if (!scales && node.op != kAdd && node.op != kSubtract) return std::nullopt;
 
     const Node& beside = *node.operands[1 - index];
-    const Estimate estimated = estimate(beside, assumptions_);
+    const Estimate estimated = estimates_.of(beside);
     Range other = estimated.range;
     // A search is refused if a table lacks a key.
     const bool other_nan = beside.table && beside.table->axes.empty() ? beside.table->has_nan : estimated.nan;
@@ -187,14 +245,18 @@ class Narrowing {
 
   const Input& input_;
   const Assumptions& assumptions_;
+  Estimates& estimates_;
+  const Paths::Nodes* const paths_;
 };
 
 // Estimates see only the hull of an assumption. Narrowing, which is slower, sees the gaps in it.
 bool can_be(const Expression& cut, bool outcome, const Assumptions& assumptions) {
-  return estimate(cut.root(), assumptions).can_be(outcome) &&
+  Estimates estimates(assumptions);
+  return estimates.of(cut.root()).can_be(outcome) &&
          std::ranges::none_of(assumptions, [&](const auto& assumed) {
            return assumed.second.ranges.size() > 1 &&
-                  intersect(Narrowing(assumed.first, assumptions).given(cut.root(), outcome), assumed.second)
+                  intersect(Narrowing(assumed.first, assumptions, estimates).given(cut.root(), outcome),
+                            assumed.second)
                       .empty();
          });
 }
@@ -202,8 +264,25 @@ bool can_be(const Expression& cut, bool outcome, const Assumptions& assumptions)
 }  // namespace
 
 ValueSet implied(const Expression& cut, const Input& input, const Assumptions& assumptions) {
-  Estimate possible = possible_values(input);
-  return intersect(Narrowing(input, assumptions).given(cut.root(), true), {{possible.range}, possible.nan});
+  Estimates estimates(assumptions);
+  return Narrowing(input, assumptions, estimates).in_passing_rows(cut.root());
+}
+
+std::vector<ValueSet> implied_each(const Expression& cut, std::span<const Input> inputs,
+                                   const Assumptions& assumptions) {
+  constexpr size_t kFewInputs = 8;
+  std::vector<ValueSet> all;
+  if (inputs.size() <= kFewInputs) {
+    for (const Input& input : inputs) all.push_back(implied(cut, input, assumptions));
+    return all;
+  }
+  Estimates estimates(assumptions, /*keeps_all=*/true);
+  const Paths paths(cut.root());
+  for (const Input& input : inputs) {
+    const Paths::Nodes own = paths.to(input);
+    all.push_back(Narrowing(input, assumptions, estimates, &own).in_passing_rows(cut.root()));
+  }
+  return all;
 }
 
 bool can_pass(const Expression& cut, const Assumptions& assumptions) {

@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "expr/expression.h"
@@ -43,6 +44,10 @@ using Assumptions = std::map<Input, ValueSet>;
 // the next float64: `energy > 2` gives [2.0000000000000004, inf]. It sees through sums, factors, squares and
 // roots, such as those of a calibration, and its limits are then a little too wide.
 ValueSet implied(const Expression& cut, const Input& input, const Assumptions& assumptions = {});
+
+// The same for each of `inputs`, in about the time that one takes.
+std::vector<ValueSet> implied_each(const Expression& cut, std::span<const Input> inputs,
+                                   const Assumptions& assumptions = {});
 
 // False only if no row that meets the assumptions passes.
 bool can_pass(const Expression& cut, const Assumptions& assumptions = {});

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/steps.h"
 #include "expr/function_ranges.h"
 #include "expr/interval_rules.h"
 #include "expr/lengths.h"
@@ -15,6 +16,7 @@ namespace corrow::expr {
 namespace {
 
 constexpr Range kNoNumber{kInfinity, -kInfinity};
+constexpr uint64_t kStepsPerEstimate = 4;
 
 Estimate both(const Estimate& a, const Estimate& b) {
   return {{std::max(a.range.low, b.range.low), std::min(a.range.high, b.range.high)}, a.nan && b.nan};
@@ -45,11 +47,10 @@ bool squares(const Node& node) {
                                : left.op == Op::kInput && right.op == Op::kInput && left.input == right.input;
 }
 
-absl::InlinedVector<Estimate, 4> estimate_each(const std::vector<NodePtr>& nodes,
-                                               const Assumptions& assumptions) {
-  absl::InlinedVector<Estimate, 4> all;
-  for (const NodePtr& node : nodes) all.push_back(estimate(*node, assumptions));
-  return all;
+// Inputs are ordered by their sources, and these three lie together.
+bool has_length(const Assumptions& assumptions) {
+  const auto first = assumptions.lower_bound({.source = Source::kR});
+  return first != assumptions.end() && first->first.source <= Source::kDistance;
 }
 
 }  // namespace
@@ -71,19 +72,32 @@ Estimate possible_values(const Input& input) {
   }
 }
 
-Estimate estimate(const Node& node, const Assumptions& assumptions) {
+Estimates::Estimates(const Assumptions& assumptions, bool keeps_all)
+    : assumptions_(assumptions), finds_lengths_(has_length(assumptions)), keeps_all_(keeps_all) {}
+
+Estimate Estimates::of(const Node& node, bool keeps) {
+  take_steps(kStepsPerEstimate);
   if (node.op == Op::kNumber) return estimate_number(node.number);
-  if (node.op == Op::kInput) return estimate_input(node.input, assumptions);
-  const Estimate direct = interval_rules::apply(Operation(node), estimate_each(node.operands, assumptions));
-  auto is_length = [](const Input& input) {
-    return input.source == Source::kR || input.source == Source::kRho || input.source == Source::kDistance;
-  };
-  if (node.op != Op::kAdd || std::ranges::none_of(assumptions | std::views::keys, is_length)) return direct;
-  const std::optional<SquaredLength> length = SquaredLength::of(node);
-  if (!length) return direct;
-  auto parts = estimate_each(length->parts, assumptions);
-  parts.push_back(direct);
-  return interval_rules::apply(Operation(*length), parts);
+  if (node.op == Op::kInput) return estimate_input(node.input, assumptions_);
+  if (const auto known = kept_.find(&node); known != kept_.end()) return known->second;
+  const std::optional<SquaredLength> length =
+      finds_lengths_ && node.op == Op::kAdd ? SquaredLength::of(node) : std::nullopt;
+  absl::InlinedVector<Estimate, 4> parts, operands;
+  // A length's centre also lies below its operands, and may hold a length itself.
+  if (length)
+    for (const NodePtr& part : length->parts) parts.push_back(of(*part, /*keeps=*/true));
+  for (const NodePtr& operand : node.operands) operands.push_back(of(*operand));
+  Estimate result = interval_rules::apply(Operation(node), operands);
+  if (length) {
+    parts.push_back(result);
+    result = interval_rules::apply(Operation(*length), parts);
+  }
+  if (keeps || keeps_all_) kept_.emplace(&node, result);
+  return result;
+}
+
+Estimate estimate(const Node& node, const Assumptions& assumptions) {
+  return Estimates(assumptions).of(node);
 }
 
 // By bisection, among limits at which an estimate proves that the cut fails.
@@ -117,19 +131,23 @@ Estimate proved_values(const Expression& cut, const Input& input, const Assumpti
   return {{limit(-1), limit(1)}, given.nan && can_pass_with({kNoNumber})};
 }
 
-Estimator::Estimator(Expression expression) : expression_(std::move(expression)) { add(expression_.root()); }
+Estimator::Estimator(Expression expression) : expression_(std::move(expression)) {
+  Places places;
+  add(expression_.root(), places, /*finds_lengths=*/true);
+}
 
-void Estimator::add(const Node& node, bool finds_lengths) {
+void Estimator::add(const Node& node, Places& places, bool finds_lengths) {
+  take_steps(kStepsPerEstimate);
   if (node.op == Op::kNumber) return steps_.push_back({.constant = estimate_number(node.number)});
   if (node.op == Op::kInput) {
-    const size_t index = std::ranges::find(inputs_, node.input) - inputs_.begin();
-    if (index == inputs_.size()) inputs_.push_back(node.input);
-    return steps_.push_back({.input = index});
+    const auto [place, is_new] = places.try_emplace(node.input, inputs_.size());
+    if (is_new) inputs_.push_back(node.input);
+    return steps_.push_back({.input = place->second});
   }
   if (std::optional<SquaredLength> found = finds_lengths ? SquaredLength::of(node) : std::nullopt) {
     const auto length = std::make_shared<const SquaredLength>(*std::move(found));
-    for (const NodePtr& part : length->parts) add(*part);
-    if (!length->is_plain()) add(node, /*finds_lengths=*/false);
+    for (const NodePtr& part : length->parts) add(*part, places, finds_lengths);
+    if (!length->is_plain()) add(node, places, /*finds_lengths=*/false);
     return steps_.push_back({Operation(*length), length->parts.size() + !length->is_plain(), length});
   }
   // A list is taken two at a time, so that the stack stays short.
@@ -137,13 +155,14 @@ void Estimator::add(const Node& node, bool finds_lengths) {
   size_t pushed = 0;
   for (const NodePtr& operand : node.operands) {
     if (is_list && pushed == 2) steps_.push_back({Operation(node), std::exchange(pushed, 1)});
-    add(*operand, finds_lengths);
+    add(*operand, places, finds_lengths);
     ++pushed;
   }
   steps_.push_back({Operation(node), pushed});
 }
 
 Estimate Estimator::run(std::span<const Estimate> inputs) const {
+  take_steps(steps_.size());
   thread_local std::vector<Estimate> room;
   if (room.size() < steps_.size()) room.resize(steps_.size());
   Estimate* top = room.data();

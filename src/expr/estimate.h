@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <span>
+#include <unordered_map>
 
 #include "expr/analysis.h"
 
@@ -28,6 +29,21 @@ Estimate possible_values(const Input& input);
 
 // Right whether the columns are integers, worked on exactly, or floats, rounded at each step.
 Estimate estimate(const Node& node, const Assumptions& assumptions);
+
+// The same for many parts of some expressions, which outlive it as the assumptions do.
+class Estimates {
+ public:
+  // If it `keeps_all`, no part is worked out twice.
+  explicit Estimates(const Assumptions& assumptions, bool keeps_all = false);
+
+  Estimate of(const Node& node, bool keeps = false);
+
+ private:
+  const Assumptions& assumptions_;
+  const bool finds_lengths_;
+  const bool keeps_all_;
+  std::unordered_map<const Node*, Estimate> kept_;
+};
 
 // Holds every value that `input` has in a row which meets the assumptions and passes `cut`. It sees through
 // any arithmetic, but is 50 times slower than implied(), finds no gaps, and its limits may be a millionth too
@@ -75,7 +91,9 @@ class Estimator {
     Estimate constant;
   };
 
-  void add(const Node& node, bool finds_lengths = true);
+  using Places = std::map<Input, size_t>;  // In `inputs_`.
+
+  void add(const Node& node, Places& places, bool finds_lengths);
   Estimate run(std::span<const Estimate> inputs) const;
 
   Expression expression_;

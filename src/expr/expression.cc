@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "base/steps.h"
 #include "expr/suggest.h"
 
 namespace corrow::expr {
@@ -24,6 +25,7 @@ void add_conjuncts(const NodePtr& node, std::vector<Expression>& conjuncts) {
 
 // Each once.
 void add_written_inputs(const Node& node, absl::InlinedVector<const Input*, 32>& inputs) {
+  take_steps();
   for (const NodePtr& operand : node.operands) add_written_inputs(*operand, inputs);
   if (node.op != Op::kInput) return;
   auto* const place =
@@ -42,6 +44,7 @@ bool is_about(const Input& input, Subject subject) {
 
 template <class Test>
 bool has_input(const Node& node, const Test& test) {
+  take_steps();
   if (node.op == Op::kInput) return test(node.input);
   return std::ranges::any_of(node.operands,
                              [&](const NodePtr& operand) { return has_input(*operand, test); });
@@ -50,6 +53,7 @@ bool has_input(const Node& node, const Test& test) {
 // It is `node` itself if `change` changes none.
 template <class Change>
 NodePtr with_operands(const NodePtr& node, const Change& change) {
+  take_steps(1 + node->operands.size());
   std::shared_ptr<Node> copy;
   for (size_t index = 0; index < node->operands.size(); ++index) {
     NodePtr changed = change(node->operands[index]);
@@ -135,6 +139,7 @@ Expression Expression::of(const Number& number) {
 }
 
 Expression Expression::of(Op op, const std::vector<Expression>& operands, Span span) {
+  take_steps(1 + operands.size());
   auto node = std::make_shared<Node>(Node{.op = op, .span = std::move(span)});
   for (const Expression& operand : operands) {
     node->operands.push_back(operand.root_);

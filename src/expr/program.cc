@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "base/steps.h"
 #include "expr/kernels.h"
 #include "expr/marks.h"
 #include "expr/suggest.h"
@@ -62,7 +63,10 @@ void Conversion::refuse(std::string_view value) const {
 }
 
 Program::Program(const Expression& expression, const Layout& layout)
-    : code_(std::make_shared<Code>(compile(expression, layout))) {}
+    : code_(std::make_shared<Code>(compile(expression, layout))) {
+  constexpr uint64_t kStepsPerNode = 30;
+  take_steps(kStepsPerNode * expression.root().size);
+}
 
 const std::vector<Input>& Program::inputs() const { return code_->inputs; }
 

@@ -22,6 +22,8 @@ constexpr double kByteCost = 0.25;  // To copy a byte from the page cache, and c
 
 // Of a part that gets screens: for each row, and for all so far.
 constexpr double kCostWorthScreen = 1, kCostOfScreens = 200'000;
+// Each column's screen takes dozens of estimates of the whole part, which cost as much as testing these rows.
+constexpr uint64_t kRowsForEachScreen = 4096;
 constexpr double kMostPassingScreen = 0.5;  // That is what an untried one is taken to pass.
 
 constexpr ptrdiff_t kMostChoices = 8;  // For the next step.
@@ -68,13 +70,18 @@ Filter::Part::Part(expr::Expression its_cut, const Plan& plan)
 
 std::span<const std::shared_ptr<const Filter::Part>> Filter::screens_for(const Part& part,
                                                                          Source source) const {
-  if (!plan_ || part.cost < kCostWorthScreen ||
-      static_cast<double>(part.yields[source].tried.load(kRelaxed)) * part.cost < kCostOfScreens)
+  if (part.is_screened) return part.screens;
+  const uint64_t tried = part.yields[source].tried.load(kRelaxed);
+  if (!plan_ || part.cost < kCostWorthScreen || static_cast<double>(tried) * part.cost < kCostOfScreens ||
+      tried < kRowsForEachScreen * part.columns.size())
     return {};
-  std::call_once(part.screened, [&] {
-    for (const expr::Expression& screen : screens_of(part.cut, *plan_))
-      part.screens.push_back(std::make_shared<Part>(screen, *plan_));
-  });
+  const std::lock_guard lock(part.screening);
+  if (part.is_screened) return part.screens;
+  std::vector<std::shared_ptr<const Part>> screens;
+  for (const expr::Expression& screen : screens_of(part.cut, *plan_))
+    screens.push_back(std::make_shared<Part>(screen, *plan_));
+  part.screens = std::move(screens);
+  part.is_screened = true;
   return part.screens;
 }
 

@@ -40,7 +40,8 @@ class Filter {
     double listed_cost;                   // The same where the rows are listed.
     mutable std::array<Yield, 2> yields;  // By Source.
     // Once it has cost more than finding them does: see screens.h.
-    mutable std::once_flag screened;
+    mutable std::mutex screening;
+    mutable std::atomic<bool> is_screened = false;
     mutable std::vector<std::shared_ptr<const Part>> screens;
   };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "expr/estimate.h"
 #include "expr/lengths.h"
@@ -90,28 +91,56 @@ bool can_take_limits(const Input& input) {
          (input.source == Source::kColumn && !is_run_or_time(input));
 }
 
-// Adds the limits on a member's inputs that `test`, which reads both members, sets.
-void add_limits(const Expression& test, const SearchSpec& search, Subject member,
-                std::vector<Expression>& cuts) {
-  const expr::Estimator estimator(test);
-  auto is_own = [&](const Input& input) { return can_take_limits(input) && input.subject == member; };
-  if (std::ranges::none_of(estimator.inputs(), is_own)) return;
-  expr::Assumptions known;
-  for (const Input& input : estimator.inputs()) {
-    if (input.source == Source::kDistance) {
-      if (const auto radius = proved_radius(search.where, input, {}))
-        known[input] = ValueSet::between(0, *radius);
-    } else if (can_take_limits(input)) {
-      known[input] = implied(input.subject == Subject::kPrompt ? search.prompt : search.delayed,
-                             {.source = input.source, .name = input.name});
+// What the members' own cuts imply of the inputs that `where` reads. Each is worked out when first needed.
+class MemberLimits {
+ public:
+  explicit MemberLimits(const SearchSpec& search) : search_(search) {}
+
+  expr::Assumptions of(std::span<const Input> inputs) {
+    if (!all_) find_all();
+    expr::Assumptions known;
+    for (const Input& input : inputs) {
+      const auto found = all_->find(input);
+      if (found != all_->end()) known.insert(*found);
+    }
+    return known;
+  }
+
+ private:
+  void find_all() {
+    all_.emplace();
+    const expr::Estimator estimator(search_.where);
+    for (const Input& input : estimator.inputs())
+      if (input.source == Source::kDistance)
+        if (const auto radius = proved_radius(search_.where, input, {}))
+          (*all_)[input] = ValueSet::between(0, *radius);
+    for (const Subject member : {Subject::kPrompt, Subject::kDelayed}) {
+      std::vector<Input> own;
+      for (const Input& input : estimator.inputs())
+        if (can_take_limits(input) && input.subject == member)
+          own.push_back({.source = input.source, .name = input.name});
+      const std::vector values =
+          implied_each(member == Subject::kPrompt ? search_.prompt : search_.delayed, own);
+      for (const auto& [input, its] : std::views::zip(own, values))
+        (*all_)[{.source = input.source, .subject = member, .name = input.name}] = its;
     }
   }
-  for (const Input& input : estimator.inputs()) {
-    if (!is_own(input)) continue;
-    const ValueSet values = implied(test, input, known);
+
+  const SearchSpec& search_;
+  std::optional<expr::Assumptions> all_;
+};
+
+// Adds the limits on a member's inputs that `test`, which reads both members, sets.
+void add_limits(const Expression& test, MemberLimits& limits, Subject member, std::vector<Expression>& cuts) {
+  const expr::Estimator estimator(test);
+  std::vector<Input> own = estimator.inputs();
+  std::erase_if(own, [&](const Input& input) { return !can_take_limits(input) || input.subject != member; });
+  if (own.empty()) return;
+  const expr::Assumptions known = limits.of(estimator.inputs());
+  for (const auto& [input, values] : std::views::zip(own, implied_each(test, own, known))) {
     const auto [low, high] = values.hull();
     const Expression value = expression_of({.source = input.source, .name = input.name});
-    const expr::Range before = known[input].hull();
+    const expr::Range before = known.contains(input) ? known.at(input).hull() : expr::Range{};
     if (values.nan) continue;
     if (low > before.low)
       cuts.push_back(Expression::of(Op::kLessEqual, {Expression::of(expr::Number::of(low)), value}));
@@ -229,6 +258,7 @@ std::optional<double> proved_radius(const Expression& where, const Input& distan
 
 Expression member_cut(const SearchSpec& search, Subject member) {
   std::vector cuts{member == Subject::kPrompt ? search.prompt : search.delayed};
+  MemberLimits limits(search);
   std::vector<Expression> parts = search.where.conjuncts();
   for (size_t at = 0; at < parts.size(); ++at) {
     const Expression part = parts[at];
@@ -238,7 +268,7 @@ Expression member_cut(const SearchSpec& search, Subject member) {
       return !search.shifts || !std::ranges::contains(test.inputs(), Input::column("time"));
     });
     if (!own.inputs().empty() && can_fail(own)) cuts.push_back(own);
-    if (part.uses(Subject::kPrompt) && part.uses(Subject::kDelayed)) add_limits(part, search, member, cuts);
+    if (part.uses(Subject::kPrompt) && part.uses(Subject::kDelayed)) add_limits(part, limits, member, cuts);
   }
   return Expression::all_of(cuts);
 }

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/steps.h"
 #include "expr/estimate.h"
 #include "fixtures.h"
 
@@ -26,6 +27,32 @@ TEST(Analysis, ANegatedCutAcceptsNan) {
   EXPECT_EQ(implied(negated, Input::distance()), ValueSet::between(0, 1500, true));
   EXPECT_TRUE(can_pass(negated, {{Input::distance(), ValueSet::between(3000, kInfinity, true)}}));
   EXPECT_FALSE(can_pass(negated, {{Input::distance(), ValueSet::between(3000, kInfinity)}}));
+}
+
+TEST(Analysis, LengthsAboutLengthsTakeStepsInProportion) {
+  std::string length = "1 m";
+  for (int level = 0; level < 22; ++level)
+    length = std::format("sqrt((prompt.x - {})**2 + prompt.y**2 + prompt.z**2)", length);
+  const Expression where = cut(length + " < 2 km", Context::kPair);
+  const StepLimit limit(50 * where.root().size, Error(Fault::kInput, "too many steps"));
+  EXPECT_TRUE(can_fail(where, {{Input::distance(), ValueSet::between(0, 4000)}}));
+}
+
+TEST(Analysis, TheLimitsOnAllTermsOfASumAreThoseOnEachAndTakeFewSteps) {
+  std::vector<Input> inputs;
+  Assumptions known;
+  const auto sum = [&](this const auto& self, size_t terms) -> std::string {
+    if (terms > 1) return std::format("({} + {})", self(terms / 2), self(terms / 2));
+    known[inputs.emplace_back(Input::column(std::format("q{}", inputs.size())))] = ValueSet::between(1, 1e6);
+    return inputs.back().name;
+  };
+  const Expression total = cut(sum(256) + " < 300 and (q0 < 7 or q0 > 40) and (q1 < 3 or q2 < 3)");
+  const std::vector all = [&] {
+    const StepLimit limit(500 * total.root().size, Error(Fault::kInput, "too many steps"));
+    return implied_each(total, inputs, known);
+  }();
+  EXPECT_NEAR(all[200].hull().high, 45, 1e-6);
+  for (const size_t term : {0, 1, 2, 200}) EXPECT_EQ(all[term], implied(total, inputs[term], known));
 }
 
 TEST(Analysis, SeesThroughArithmetic) {
