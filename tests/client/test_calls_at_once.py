@@ -5,7 +5,6 @@ import json
 import numpy as np
 import pyarrow as pa
 import pytest
-from corrow.wire import Node
 from pyarrow import flight
 
 from tests.ingest.events import make_run
@@ -23,11 +22,17 @@ def test_a_call_beyond_a_users_limit_is_refused_until_another_ends(db, op, limit
     ticket = flight.Ticket(json.dumps({"op": op, "dataset": db.dataset, **request}))
     busy, other = (db.add_user(f"{name}-{db.dataset}") for name in ("busy", "other"))
     readers = []
+    # gRPC would widen its window as data comes late, until a whole answer fits in it and that call ends.
+    client = flight.FlightClient(
+        f"grpc+tls://{busy.nodes[0]}",
+        tls_root_certs=busy.authority.encode(),
+        generic_options=[("grpc.http2.bdp_probe", 0)],
+    )
 
     def refusal(user):
         options = flight.FlightCallOptions(headers=[(b"authorization", f"Bearer {user.token}".encode())])
         try:
-            reader = Node(user.nodes[0], user).client.do_get(ticket, options)
+            reader = client.do_get(ticket, options)
             while not reader.read_chunk().data.num_rows:
                 pass
         except flight.FlightUnavailableError as error:
