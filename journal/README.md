@@ -95,6 +95,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 - [one-measure](decisions/one-measure.md): one measure of a node's pace, homes by hash, and probation.
 - [one-line](decisions/one-line.md): dear searches wait in one line for all nodes.
 - [work-by-cost](decisions/work-by-cost.md): dealing work by what each machine has shown.
+- [the-meter](decisions/the-meter.md): one account of memory and steps for each request.
 - [large-shares](decisions/large-shares.md): overload where each node has a large share.
 - [overload](decisions/overload.md): who is refused, and who goes first. **Partly superseded** by [one-measure](decisions/one-measure.md).
 - [lost-machines](decisions/lost-machines.md): searches while machines are lost, slow or cold. **Partly superseded** by [one-measure](decisions/one-measure.md).

@@ -128,6 +128,10 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 [import-forgotten-in-restore](import-forgotten-in-restore.md), [import-believes-messages](import-believes-messages.md), [import-opens-friend](import-opens-friend.md),
 [import-acts-out-history](import-acts-out-history.md), [malformed-result-stops-export](malformed-result-stops-export.md), [export-folders-on-servers](export-folders-on-servers.md)
 
+### Requests at the limits
+
+[wide-quantity-fills-nodes](wide-quantity-fills-nodes.md), [open-searches-fill-gateway](open-searches-fill-gateway.md), [rates-by-many-parts](rates-by-many-parts.md), [planning-cubic-in-columns](planning-cubic-in-columns.md), [planning-nested-lengths](planning-nested-lengths.md), [seventeenth-fetch](seventeenth-fetch.md)
+
 ### The suite
 
 - [`SimulationOnSeveralDisks.KeepsThePromises` failed now and then under TSan](several-disks-under-tsan.md)

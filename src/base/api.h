@@ -17,6 +17,8 @@ inline std::string_view role_name(Role role) {
   return std::array{"read", "write", "admin"}.at(std::to_underlying(role));
 }
 
+class Meter;
+
 struct Caller {
   std::string user;
   Role role = Role::kRead;
@@ -33,7 +35,14 @@ struct Caller {
   // Whether no restriction hides that dataset or published name from them now. It takes a view of the
   // catalog.
   std::function<bool(const std::string& dataset)> may_read = [](const std::string&) { return false; };
+  // The request's own, from its arrival at the client port. Use meter_of().
+  std::shared_ptr<Meter> meter;
+  // A download whose batches have no columns may send one with this note before it exists, as a sign of life.
+  std::function<void(const Json& note)> announce = [](const Json&) {};
 };
+
+// A new one with memory of its own, if the request did not come through a port.
+std::shared_ptr<Meter> meter_of(const Caller& caller);
 
 // Rows travelling between a client and a gateway. Raw records are the column `raw` on the wire.
 struct Batch {

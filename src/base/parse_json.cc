@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "base/error.h"
+#include "base/steps.h"
 
 namespace corrow {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kMaxDepth = 32;
 constexpr size_t kMaxKeys = 100'000;  // Each use of a key walks its object.
 constexpr size_t kFewKeys = 16;
+constexpr uint64_t kStepsPerValue = 10;
 // With the slack of a growing vector, and the allocator's rounding.
 constexpr size_t kValueBytes = 24;
 constexpr size_t kHeapBytes = 48;  // More for a text, a key, a list or an object.
@@ -72,6 +74,7 @@ class Builder : public Json::json_sax_t {
   };
 
   bool add(Json value) {
+    take_steps(kStepsPerValue);
     charge_(kValueBytes);
     if (open_.empty()) {
       result = std::move(value);

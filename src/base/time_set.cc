@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/steps.h"
+
 namespace corrow {
 
 void extend(TimeSet& times, Interval interval) {
@@ -13,6 +15,7 @@ void extend(TimeSet& times, Interval interval) {
 }
 
 TimeSet united(std::vector<Interval> intervals) {
+  take_steps(intervals.size());
   if (!std::ranges::is_sorted(intervals, {}, &Interval::start)) std::ranges::sort(intervals);
   size_t kept = 0;
   for (const Interval interval : intervals) {
@@ -34,12 +37,14 @@ TimeSet common_times(std::span<const Interval> left, std::span<const Interval> r
     for (; inner != right.end() && inner->start < outer.end; ++inner)
       extend(times, {std::max(outer.start, inner->start), std::min(outer.end, inner->end)});
   }
+  take_steps(left.size() + times.size());
   return times;
 }
 
 TimeSet times_without(std::span<const Interval> times, std::span<const Interval> removed) {
   TimeSet kept;
   kept.reserve(times.size() + removed.size());
+  take_steps(times.size() + removed.size());
   auto next = removed.begin();
   for (auto [start, end] : times) {
     if (next != removed.end() && next->end <= start)

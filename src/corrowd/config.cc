@@ -174,6 +174,10 @@ Config read_config(const std::filesystem::path& file) {
   const MemoryPlan for_own_cores(usable_memory(), config.node.cores);
   config.memory.arriving = for_own_cores.arriving;
   config.memory.arrived = for_own_cores.arrived;
+  const uint64_t requests = config.request_bytes > 0 ? config.request_bytes : for_own_cores.requests;
+  const uint64_t beside_cache =
+      config.memory.reading - std::min(config.node.cache_bytes, config.memory.cache);
+  config.node.request_memory = std::make_shared<RequestMemory>(requests, beside_cache);
   return config;
 }
 

@@ -67,9 +67,9 @@ Daemon::Daemon(Config config)
                                     [this](const X509& caller) { return revoked_.has(caller); })),
       peers_(config_.etcd.self, *transport_),
       etcd_(config_.etcd, *transport_, directory_),
-      server_(std::make_unique<FlightServer>(config_.listen, config_.node.storage.self.client_port,
-                                             credentials_, service(),
-                                             PortLimits{config_.memory.arriving, config_.memory.arrived})) {
+      server_(std::make_unique<FlightServer>(
+          config_.listen, config_.node.storage.self.client_port, credentials_, service(),
+          PortLimits{config_.memory.arriving, config_.memory.arrived}, config_.node.request_memory)) {
   serve_release(*transport_);
   request_log_.serve();
 }

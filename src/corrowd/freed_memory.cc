@@ -36,6 +36,18 @@ void keep_freed_stretches() {
   }
 }
 
+int64_t allocated_by_thread() {
+  const auto counter = [](const char* name) {
+    const uint64_t* bytes = nullptr;
+    size_t size = sizeof bytes;
+    check(mallctl(name, static_cast<void*>(&bytes), &size, nullptr, 0) == 0, "the allocator counts bytes");
+    return bytes;
+  };
+  thread_local const uint64_t* const allocated = counter("thread.allocatedp");
+  thread_local const uint64_t* const freed = counter("thread.deallocatedp");
+  return static_cast<int64_t>(*allocated - *freed);
+}
+
 std::jthread return_freed_memory_beyond(uint64_t bytes) {
   return run_periodically("memory", kLookEvery, [bytes](const std::stop_token& stop) {
     if (const uint64_t resident = resident_bytes(); resident > bytes) {

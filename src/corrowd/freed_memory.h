@@ -9,6 +9,9 @@ namespace corrow {
 // load's batches and parts do, and the next ones then need fresh pages.
 void keep_freed_stretches();
 
+// For Meter::measure_by().
+int64_t allocated_by_thread();
+
 // The allocator keeps freed memory for some seconds, and no budget counts that. While this thread lives, it
 // goes back to the kernel at once whenever the process has more than `bytes`.
 std::jthread return_freed_memory_beyond(uint64_t bytes);

@@ -12,6 +12,7 @@
 #include <cstdio>
 
 #include "base/exit.h"
+#include "base/meter.h"
 #include "base/pages.h"
 #include "base/release.h"
 #include "base/threads.h"
@@ -111,6 +112,7 @@ int run(const std::string& file) {
     Config config = read_config(file);
     size_grpc_for(config.node.cores);
     keep_freed_stretches();
+    Meter::measure_by(allocated_by_thread);
     const std::jthread returning = return_freed_memory_beyond(usable_memory() / 3 * 2);
     config.etcd.series = etcd::installed_series();
     config.etcd.outdated = [] { kill(getpid(), kAfresh); };

@@ -20,6 +20,7 @@ std::map<std::string_view, Setting> settings_of(Config& config) {
   return {
       {"cores", {&node.cores, 1, 1024}},
       {"cache_bytes", {&node.cache_bytes, 0}},
+      {"request_bytes", {&config.request_bytes, 16 << 20}},
       {"segment_rows", {&node.datasets.segment_rows, 1, 1 << 24}},
       {"sort_rows", {&node.datasets.sort_rows, 1, 1 << 26}},
       {"load_bytes", {&node.datasets.load_bytes, 768 << 20}},

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/hex.h"
+#include "base/meter.h"
 #include "base/threads.h"
 #include "gateway/cost.h"
 
@@ -11,10 +12,11 @@ namespace corrow {
 namespace {
 
 constexpr size_t kMaxAddresses = 65536;
-constexpr size_t kBatchBytes = 4 << 20;
-// For one fetch, and for all together. Each may have one all the same.
+// Batches are smaller and fewer while the node has no memory to spare.
+constexpr size_t kBatchBytes = 4 << 20, kLeastBatchBytes = 256 << 10;
 constexpr size_t kBatchesAhead = 4;
-constexpr size_t kAllBatchesAhead = 32;
+// One waits to be sent, one is being sent, and that is also encrypted.
+constexpr size_t kBatchesBehind = 3;
 // Sooner than a client would ask a second gateway, which would read every record again.
 constexpr Duration kQueuedNotice = 50ms;
 constexpr Duration kQueuedFor = 300ms;
@@ -37,16 +39,21 @@ std::vector<Address> parse_addresses(const Json& request, const Seal& seal) {
   return addresses;
 }
 
-// A small last batch of a large fetch would pass for a small read, which is hedged sooner.
-size_t even_batch_bytes(std::span<const Address> addresses) {
+size_t length_of(std::span<const Address> addresses) {
   size_t bytes = 0;
   for (const Address& address : addresses) bytes += address.length;
+  return bytes;
+}
+
+// A small last batch of a large fetch would pass for a small read, which is hedged sooner.
+size_t even_batch_bytes(std::span<const Address> addresses) {
+  const size_t bytes = length_of(addresses);
   return std::max(kBatchBytes, bytes / std::max<size_t>(1, bytes / kBatchBytes) + 1);
 }
 
 Batch empty_batch() { return {.table = Table::zeros({{"address", Type::kAddress}}), .raw = RawColumn()}; }
 
-Batch read_batch(ObjectReader& reader, std::vector<Address> addresses, size_t bytes, ReadManner manner) {
+Batch read_batch(ObjectReader& reader, std::vector<Address> addresses, ReadManner manner) {
   const Duration cpu_before = thread_time();
   Cost cost;
   manner.waited = [&cost](NodeId node, Duration time) { cost.waited_for(node, time / 1.0s); };
@@ -54,7 +61,7 @@ Batch read_batch(ObjectReader& reader, std::vector<Address> addresses, size_t by
   batch.table.rows = addresses.size();
   batch.table.columns[0].data.assign(reinterpret_cast<const char*>(addresses.data()),
                                      addresses.size() * sizeof(Address));
-  auto buffer = std::make_shared_for_overwrite<char[]>(bytes);
+  auto buffer = std::make_shared_for_overwrite<char[]>(length_of(addresses));
   std::vector<std::span<char>> places;
   char* next = buffer.get();
   for (Address& address : addresses) {
@@ -75,21 +82,24 @@ class Fetch : public Download {
   using Guard = std::function<void(std::span<const Address>)>;
 
   Fetch(std::vector<Address> addresses, bool bulk, ObjectReader& reader, ThreadPool& threads, Guard guard,
-        Admission& admission, const std::string& user)
+        Admission::Ticket ticket, std::shared_ptr<Meter> meter)
       : addresses_(std::move(addresses)),
         batch_bytes_(even_batch_bytes(addresses_)),
         manner_{bulk, [queued = queued_] { *queued = Clock::now(); }},
         reader_(reader),
         threads_(threads),
         guard_(std::move(guard)),
-        admission_(admission),
-        ticket_(admission.admit(user)) {}
+        ticket_(std::move(ticket)),
+        meter_(std::move(meter)) {
+    listed_.resize(addresses_.size() * sizeof(Address));
+  }
 
   std::optional<Batch> next() override {
     // The first batch goes out before any work, to show the client that this node is alive.
     if (!std::exchange(started_, true)) return empty_batch();
-    const size_t most_ahead = std::clamp<size_t>(kAllBatchesAhead / admission_.count(), 1, kBatchesAhead);
-    while (ahead_.size() < most_ahead && asked_ < addresses_.size()) read_ahead();
+    if (behind_.size() == kBatchesBehind) behind_.pop_front();
+    while (ahead_.size() < kBatchesAhead && asked_ < addresses_.size() && read_ahead()) {
+    }
     if (ahead_.empty()) return std::nullopt;
     for (const auto start = Clock::now();
          ahead_.front().batch.wait_for(kQueuedNotice) != std::future_status::ready;) {
@@ -99,6 +109,7 @@ class Fetch : public Download {
     }
     guard_(ahead_.front().addresses);  // Again, since a slow client may come long after the read.
     Batch batch = ahead_.front().batch.get();
+    behind_.push_back(std::move(ahead_.front().share));
     ahead_.pop_front();
     cost_ = cost_ + Cost::in(batch.note);
     batch.note["cost"] = cost_.json();
@@ -108,22 +119,34 @@ class Fetch : public Download {
  private:
   struct Ahead {
     std::span<const Address> addresses;
+    std::shared_ptr<Meter::Share> share;
     std::future<Batch> batch;
   };
 
-  void read_ahead() {
-    std::vector<Address> addresses;
-    size_t bytes = 0;
-    while (asked_ < addresses_.size() && bytes < batch_bytes_) {
-      bytes += addresses.emplace_back(addresses_[asked_++]).length;
+  // The next records, as far as the one that fills so many bytes.
+  std::span<const Address> next_records(size_t bytes) const {
+    size_t end = asked_;
+    for (size_t taken = 0; end < addresses_.size() && taken < bytes;) taken += addresses_[end++].length;
+    return std::span(addresses_).subspan(asked_, end - asked_);
+  }
+
+  // False if it is not needed yet, and there is no memory to spare for it.
+  bool read_ahead() {
+    std::span own = next_records(batch_bytes_);
+    const auto share = std::make_shared<Meter::Share>(meter_);
+    if (const size_t spare = share->resize(0, length_of(own)); spare < length_of(own)) {
+      if (!ahead_.empty()) return false;
+      own = next_records(std::max(spare, kLeastBatchBytes));
+      share->resize(length_of(own) - spare, spare);
     }
-    const auto own = std::span(addresses_).first(asked_).last(addresses.size());
-    ahead_.emplace_back(
-        own, threads_.submit([&reader = reader_, guard = guard_, addresses = std::move(addresses), bytes,
-                              manner = manner_]() mutable {
-          guard(addresses);
-          return read_batch(reader, std::move(addresses), bytes, manner);
-        }));
+    asked_ += own.size();
+    ahead_.emplace_back(own, share,
+                        threads_.submit([&reader = reader_, guard = guard_, share, manner = manner_,
+                                         addresses = std::vector(std::from_range, own)]() mutable {
+                          guard(addresses);
+                          return read_batch(reader, std::move(addresses), manner);
+                        }));
+    return true;
   }
 
   const std::vector<Address> addresses_;
@@ -135,11 +158,13 @@ class Fetch : public Download {
   ObjectReader& reader_;
   ThreadPool& threads_;
   const Guard guard_;
-  const Admission& admission_;
   const Admission::Ticket ticket_;
+  const std::shared_ptr<Meter> meter_;
+  Meter::Share listed_{meter_};
   size_t asked_ = 0;
   Cost cost_;
   std::deque<Ahead> ahead_;
+  std::deque<std::shared_ptr<Meter::Share>> behind_;
   bool started_ = false;
 };
 
@@ -172,7 +197,7 @@ void Fetches::add_operations(Api& api) {
                               return std::make_unique<Fetch>(
                                   parse_addresses(request, seal_), bulk, reader_, threads_,
                                   std::bind_front(std::cref(guard_), std::ref(threads_), caller),
-                                  bulk ? bulk_admission_ : admission_, caller.user);
+                                  (bulk ? bulk_admission_ : admission_).admit(caller.user), meter_of(caller));
                             }};
   api.downloads["fetch"].hides_itself = true;
 }

@@ -6,11 +6,13 @@
 #include <charconv>
 #include <future>
 
+#include "base/meter.h"
 #include "branch.pb.h"
 #include "gateway/grid.h"
 #include "gateway/inquiries.h"
 #include "gateway/scatter.h"
 #include "index/joined.h"
+#include "live_time/inquiry.h"
 #include "live_time/steps.h"
 #include "membership/upgrade.h"
 #include "search/spec/entry.h"
@@ -21,10 +23,17 @@
 namespace corrow {
 namespace {
 
-// The rows that a gateway asks for ahead of its readers: for all searches together, and for one.
-constexpr size_t kAllWindowsBytes = 128 << 20;
-constexpr size_t kMostWindowBytes = 32 << 20;
+// The rows that a gateway asks for ahead of a reader, as its memory allows. It may come to hold three
+// windows.
+constexpr size_t kLeastWindowBytes = 256 << 10, kMostWindowBytes = 32 << 20, kWindowsHeld = 3;
 constexpr size_t kBatchBytes = 2 << 20;
+// One is being made, one is being sent, and that is also encrypted.
+constexpr size_t kBatchesHeld = 3;
+// A bin takes 8 in the tally, and the rest in replies, in the report and in its text.
+constexpr size_t kBytesPerBin = 64;
+constexpr size_t kBytesPerSlice = 128;
+// Most searches are planned sooner, and then need no sign of life before their first batch.
+constexpr Duration kQuickPlanning = 20ms;
 // With more calls than this, branches save more than their round trip costs. See
 // journal/decisions/spreading.md.
 constexpr size_t kMostDirectCalls = 24;
@@ -61,7 +70,18 @@ void refuse_idle_options(const Json& request) {
   if (output != "rates" && output != "histogram") refuse({"by"}, "rates or a histogram");
 }
 
-// Whether the search, or one of its sweep, has this key.
+bool has_no_columns(std::string_view output) {
+  return is_inquiry(output) ||
+         std::ranges::contains(std::array<std::string_view, 4>{"count", "cut_flow", "histogram", "explain"},
+                               output);
+}
+
+Json note_at(const Timeline& timeline, Cursor cursor) {
+  Json note = {{"snapshot", timeline.snapshot}, {"cursor", to_text(cursor)}};
+  if (timeline.joined) note["friends"] = timeline.joined->friends();
+  return note;
+}
+
 // It leaves out what differs between two tries at one search.
 uint64_t shape_of(const Json& request) {
   std::string text;
@@ -113,19 +133,23 @@ Stretch parse_stretch(const Json& request, uint64_t rows) {
 
 class Searches::Result : public Download {
  public:
-  Result(Searches& owner, Caller caller, Query query, std::shared_ptr<const Timeline> timeline, Json request,
-         Stretch stretch, Admission::Ticket unanswered, Admission::Ticket ticket)
+  // Make it while working for `planned`.
+  Result(Searches& owner, std::shared_ptr<Meter::Share> planned, std::function<bool()> gone, Query query,
+         std::shared_ptr<const Timeline> timeline, Json request, Stretch stretch,
+         Admission::Ticket unanswered, Admission::Ticket ticket)
       : owner_(owner),
-        caller_(std::move(caller)),
+        planned_(std::move(planned)),
+        gone_(std::move(gone)),
         query_(std::move(query)),
         timeline_(std::move(timeline)),
         stretch_(stretch),
         gives_rows_(gives_rows(request)),
         search_(owner.plans_.begin(query_, request, timeline_)),
         unanswered_(std::move(unanswered)),
-        ticket_(std::move(ticket)),
-        bins_ticket_(owner.bins_.admit(caller_.user, search_->bins())) {
+        ticket_(std::move(ticket)) {
     set_request(std::move(request));
+    look_at_meter();
+    gathered_.resize(kBytesPerBin * search_->bins());
   }
 
   std::optional<Batch> next() override {
@@ -139,18 +163,21 @@ class Searches::Result : public Download {
       return first;
     }
     const Clock::time_point until = Clock::now() + kHeartbeat;
+    const std::lock_guard lock(mutex_);
+    const Meter::Work work(*planned_->meter());
     // Failing would wait for a running check in silence, and so send the client to another node.
-    if (!check_.valid()) end_if_cancelled();
+    if (!check_.valid()) planned_->meter()->require_wanted();
 
     if (!scatter_) {
       if (!is_checked(until)) return batch(Table::zeros(search_->schema()), stretch_.from);
       scatter();
     }
-    const size_t window = std::min(kAllWindowsBytes / owner_.admission_.count(), kMostWindowBytes);
-    scatter_->advance(window, until, caller_.gone);
+    const size_t window = take_window();
+    scatter_->advance(window, until, gone_);
     Ledger& ledger = scatter_->ledger();
     search_->check_so_far(ledger.tally());
-    Table rows = ledger.take(search_->schema(), kBatchBytes);
+    Table rows = ledger.take(search_->schema(), std::min(window, kBatchBytes));
+    batch_bytes_ = std::max(rows.bytes(), batch_bytes_ / 4 * 3);
     // A tally can't be resumed, since it covers slices beyond the ledger's cursor.
     Batch next = batch(std::move(rows), gives_rows_ ? ledger.cursor() : Cursor{});
     if (next.table.rows > 0) next.note["end"] = end_;
@@ -169,25 +196,40 @@ class Searches::Result : public Download {
   }
 
  private:
-  void end_if_cancelled() const {
-    if (ticket_->cancel.stop_requested()) fail(Fault::kConflict, "the search was cancelled");
+  size_t take_window() {
+    if (search_->schema().empty()) return kMostWindowBytes;
+    const size_t held = scatter_->ledger().held_bytes(), most = kWindowsHeld * kMostWindowBytes;
+    const size_t spare = rows_.resize(held + kBatchesHeld * batch_bytes_, most - std::min(most, held));
+    return std::clamp((held + spare) / kWindowsHeld, kLeastWindowBytes, kMostWindowBytes);
+  }
+
+  // A reader that has stalled asks for no next batch, which would end the calls.
+  void end_calls() {
+    const std::lock_guard lock(mutex_);
+    scatter_.reset();
   }
 
   // Of long lists, each node hears only what its slices need.
   void set_request(Json request) {
+    query_.request = request.dump();
     const Search::PutTables put_tables = search_->take_tables(request, kShortTable);
-    if (search_->has_long_scope()) {
-      search_->take_scope(request);
+    const bool has_long_scope = search_->has_long_scope();
+    if (!put_tables && !has_long_scope) return;
+    if (has_long_scope) search_->take_scope(request);
+    std::string text = request.dump();
+    // Each call then has a text of its own, while the whole request is held once for all.
+    const size_t copies = text.size() * owner_.context_.roster()->nodes.size();
+    if (copies > query_.request.size() + kMostWindowBytes) return;
+    texts_.resize(copies + std::exchange(query_.request, {}).size());
+    if (has_long_scope) {
       query_.request_for = [this, put_tables, rest = std::make_shared<Json>(std::move(request))](
                                std::span<const Slice> slices) {
         Json narrowed = *rest;
         narrowed.update(search_->scope_of(slices), /*merge_objects=*/true);
         return put_tables ? put_tables(narrowed.dump(), slices) : narrowed.dump();
       };
-    } else if (put_tables) {
-      query_.request_for = std::bind_front(put_tables, request.dump());
     } else {
-      query_.request = request.dump();
+      query_.request_for = std::bind_front(put_tables, std::move(text));
     }
   }
 
@@ -197,7 +239,7 @@ class Searches::Result : public Download {
     if (timeline_->joined && !timeline_->joined->admits_all()) {
       if (!check_.valid()) check_ = std::async(std::launch::async, check_rows);
       if (check_.wait_until(until) != std::future_status::ready) return false;
-      end_if_cancelled();
+      planned_->meter()->require_wanted();
       check_.get();
     } else if (stretch_.from == Cursor{}) {
       check_rows();
@@ -210,22 +252,24 @@ class Searches::Result : public Download {
     std::erase_if(slices, [&](const Slice& slice) { return slice.from.prompt >= stretch_.until; });
     if (!slices.empty()) end_ = slices.back().end = std::min(slices.back().end, stretch_.until);
     for (const Slice& slice : slices) rows_to_do_ += slice.end - slice.from.prompt;
+    gathered_.resize(gathered_.bytes() + kBytesPerSlice * slices.size() + query_.request.size());
     scatter_.emplace(std::move(query_), timeline_, search_->schema(), slices,
                      Ledger(stretch_.until, stretch_.density), owner_.context_);
     planned_in_ = Clock::now() - began_;
   }
 
   Batch batch(Table rows, Cursor cursor) const {
-    Batch batch{.table = std::move(rows),
-                .note = {{"snapshot", timeline_->snapshot}, {"cursor", to_text(cursor)}}};
-    if (timeline_->joined) batch.note["friends"] = timeline_->joined->friends();
-    return batch;
+    return {.table = std::move(rows), .note = note_at(*timeline_, cursor)};
   }
 
   const Clock::time_point began_ = Clock::now();
   Duration planned_in_{};
   Searches& owner_;
-  const Caller caller_;
+  const std::shared_ptr<Meter::Share> planned_;
+  Meter::Share texts_{planned_->meter()};     // Of the calls, if each has its own.
+  Meter::Share gathered_{planned_->meter()};  // The calls and their tallies.
+  Meter::Share rows_{planned_->meter()};
+  const std::function<bool()> gone_;
   Query query_;
   const std::shared_ptr<const Timeline> timeline_;
   const Stretch stretch_;
@@ -233,13 +277,16 @@ class Searches::Result : public Download {
   const std::shared_ptr<const Search> search_;
   Admission::Ticket unanswered_;
   const Admission::Ticket ticket_;
-  const Admission::Ticket bins_ticket_;
+  std::mutex mutex_;  // For `scatter_`.
   std::optional<Scatter> scatter_;
   uint64_t end_ = 0;  // Of the last slice.
   uint64_t rows_to_do_ = 0;
+  size_t batch_bytes_ = 0;  // About the largest of the last few.
   bool started_ = false;
   bool done_ = false;
-  std::future<void> check_;  // Comes last, since its thread uses the others.
+  // These come last, since other threads use the rest for them.
+  std::future<void> check_;
+  std::stop_callback<std::function<void()>> on_cancel_{ticket_->cancel.get_token(), [this] { end_calls(); }};
 };
 
 Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers,
@@ -322,7 +369,16 @@ void Searches::add_operations(Api& api) {
   api.downloads["search"] = {Role::kRead, std::bind_front(&Searches::start, this)};
 }
 
-std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
+std::unique_ptr<Download> Searches::start(const Caller& caller, const Json& asked) {
+  const std::shared_ptr<Meter> meter = meter_of(caller);
+  const auto planned = std::make_shared<Meter::Share>(meter);
+  Json sign_of_life;
+  const Meter::Work work(*planned, [&, next = Clock::now() + kQuickPlanning]() mutable {
+    if (sign_of_life.is_null() || Clock::now() < next) return;
+    caller.announce(sign_of_life);
+    next = Clock::now() + kHeartbeat;
+  });
+  Json request = asked;
   refuse_idle_options(request);
   const uint64_t shape = shape_of(request);
   const std::string output = request.value("output", "rows");
@@ -331,7 +387,10 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   // Most refusals must come before this, which may ask the catalog.
   auto resolve = [&] {
     if (timeline) return;
-    timeline = datasets_.resolve_search(request);
+    {
+      const Meter::Work for_all_searches;
+      timeline = datasets_.resolve_search(request);
+    }
     request.erase(kVariantsKey);
     refuse_unclear_starts(request, *timeline);
     condense_shifts(request);
@@ -348,15 +407,23 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   resolve();
   const Stretch stretch = parse_stretch(request, timeline->rows());
   const Admission::Ticket ticket = admission_.admit(caller.user);
-  if (!is_inquiry(output))
-    return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),
-                                    stretch, std::move(unanswered), ticket);
-  auto start_step = [=, this](Json step) {
-    return std::make_unique<Result>(*this, caller, query, timeline, std::move(step), stretch, unanswered,
-                                    ticket);
+  meter->cancel_by(ticket->cancel);
+  // The stream begins with its columns, which for rows are known only from the plan.
+  if (has_no_columns(output)) {
+    sign_of_life = note_at(*timeline, {});
+    sign_of_life["id"] = ticket->id;
+  }
+  auto plan = [=, this, gone = caller.gone](std::shared_ptr<Meter::Share> share, Json own) {
+    return std::make_unique<Result>(*this, std::move(share), gone, query, timeline, std::move(own), stretch,
+                                    unanswered, ticket);
   };
-  return inquiry_download(std::move(request), timeline, ticket, start_step,
-                          std::bind_front(&Admission::admit, &rate_rows_, caller.user));
+  if (!is_inquiry(output)) return plan(planned, std::move(request));
+  auto start_step = [plan, meter](const Json& step) {
+    const auto share = std::make_shared<Meter::Share>(meter);
+    const Meter::Work planning(*share);
+    return plan(share, step);
+  };
+  return inquiry_download(std::move(request), timeline, ticket, planned, start_step);
 }
 
 }  // namespace corrow

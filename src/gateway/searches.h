@@ -5,7 +5,6 @@
 #include "gateway/door.h"
 #include "gateway/own_lag.h"
 #include "gateway/scatter.h"
-#include "live_time/inquiry.h"
 #include "membership/peers.h"
 #include "search/search.h"
 #include "worker/worker.h"
@@ -26,7 +25,7 @@ class Searches {
  private:
   class Result;
 
-  std::unique_ptr<Download> start(const Caller& caller, Json request);
+  std::unique_ptr<Download> start(const Caller& caller, const Json& asked);
   Admission::Ticket let_in(const std::string& user, uint64_t shape,
                            const std::function<std::vector<Holders>()>& holders);
   std::vector<Holders> holders_of(const Json& request, const std::shared_ptr<const Timeline>& timeline);
@@ -47,8 +46,6 @@ class Searches {
   const Scatter::Context context_;
   Counter& searches_;
   Admission admission_{"searches", {.each_user = 32, .all = 256}};
-  Admission bins_{"histogram bins", {.each_user = 4'500'000, .all = 9'000'000}};
-  Admission rate_rows_{"rows of rates", {.each_user = kMostRateRows, .all = 2 * kMostRateRows}};
   std::jthread greeter_;
   std::jthread gauge_;
 };

@@ -2,6 +2,8 @@
 
 #include <absl/hash/hash.h>
 
+#include "base/steps.h"
+
 namespace corrow {
 namespace {
 
@@ -63,18 +65,28 @@ bool MemoryCache::admits(const Key& key, size_t bytes) {
   return false;
 }
 
+void MemoryCache::lend(size_t bytes) {
+  const std::lock_guard lock(mutex_);
+  lent_ = bytes;
+  while (!kept_.empty() && held_ + bytes > capacity_) drop_oldest();
+}
+
+void MemoryCache::drop_oldest() {
+  held_ -= static_cast<int64_t>(kept_.front().bytes);
+  hand_over_bytes(-static_cast<int64_t>(kept_.front().bytes));
+  kept_.front().kept = nullptr;
+  gone_.splice(gone_.end(), kept_, kept_.begin());
+}
+
 void MemoryCache::note_use(Entries::iterator entry, const std::shared_ptr<const void>& value, Use use) {
   const bool wanted = use == Use::kWanted;
   if (entry->kept) {
     if (wanted) kept_.splice(kept_.end(), kept_, entry);
   } else if (++intakes_; const std::optional<Entries::iterator> end = room_for(*entry, use)) {
-    while (kept_.begin() != end) {
-      held_ -= static_cast<int64_t>(kept_.front().bytes);
-      kept_.front().kept = nullptr;
-      gone_.splice(gone_.end(), kept_, kept_.begin());
-    }
+    while (kept_.begin() != end) drop_oldest();
     entry->kept = value;
     held_ += static_cast<int64_t>(entry->bytes);
+    hand_over_bytes(static_cast<int64_t>(entry->bytes));
     kept_.splice(wanted ? kept_.end() : kept_.begin(), gone_, entry);
   } else {
     gone_.splice(gone_.end(), gone_, entry);

@@ -63,7 +63,9 @@ class MemoryCache {
   // Whether get() would keep such a value. If not, this counts as its use, so the caller need not make it.
   bool admits(const Key& key, size_t bytes);
   size_t capacity() const { return capacity_; }
-  size_t room() const { return capacity_ - std::min<size_t>(capacity_, held_); }
+  size_t room() const { return capacity_ - std::min<size_t>(capacity_, held_ + lent_); }
+  // Leaves this much of the capacity to others from now on.
+  void lend(size_t bytes);
 
  private:
   using Made = std::pair<std::shared_ptr<const void>, size_t>;
@@ -83,11 +85,13 @@ class MemoryCache {
   std::shared_ptr<const void> obtain(const Key& key, Use use, const std::function<Made()>& make);
   Entries::iterator entry_of(const Key& key);
   void note_use(Entries::iterator entry, const std::shared_ptr<const void>& value, Use use);
+  void drop_oldest();
   // The end of those that must go for it, if they may.
   std::optional<Entries::iterator> room_for(const Entry& entry, Use use);
 
   const size_t capacity_;
   Counter& held_;
+  std::atomic<size_t> lent_ = 0;
   std::mutex mutex_;
   Entries kept_;
   Entries gone_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/steps.h"
 #include "expr/suggest.h"
 #include "live_time/alarm.h"
 #include "live_time/clauses.h"
@@ -28,8 +29,7 @@ using expr::Expression;
 using expr::Subject;
 using Question = Questions::Question;
 
-// The rows of a listing that take as much memory as one of rates.
-constexpr size_t kListedPerRow = 8;
+constexpr uint64_t kStepsPerRow = 200;
 
 // A row's run, or its start and end.
 std::pair<int64_t, int64_t> key_of(const Json& row) {
@@ -135,6 +135,12 @@ struct Asked {
   std::vector<std::string> efficiency;
 };
 
+// As Json::update(), which would copy each value, and again whenever the object grows.
+void add_all(Json& report, Json more) {
+  for (const auto& entry : more.items()) report.emplace(entry.key(), nullptr);
+  for (const auto& entry : more.items()) report[entry.key()] = std::move(entry.value());
+}
+
 Json empty_report(const Timeline& timeline) {
   return {{"count", 0},
           {"entries", 0},
@@ -163,28 +169,26 @@ void note_sign_of_energies(Json& request, const Ask& ask) {
 
 class Inquiry {
  public:
-  Inquiry(const Json& request, std::shared_ptr<const Timeline> timeline, const Ask& ask)
+  Inquiry(Json request, std::shared_ptr<const Timeline> timeline, const Ask& ask)
       : timeline_(std::move(timeline)),
         ask_(ask),
-        base_(request),
-        gives_rates_(request.at("output") == "rates") {
-    refuse_former_options(SpecEntry(request, "")["options"]);
-    if (SpecEntry(request, "")["sweep"].given()) {
-      read_families(request, *timeline_);
-      sweep_ = request["sweep"];
+        base_(std::move(request)),
+        gives_rates_(base_.at("output") == "rates") {
+    refuse_former_options(SpecEntry(base_, "")["options"]);
+    if (SpecEntry(base_, "")["sweep"].given()) {
+      read_families(base_, *timeline_);
+      sweep_ = std::move(base_["sweep"]);
     } else {
-      parse_search_request(request);
+      parse_search_request(base_);
     }
     base_.erase("sweep");
     for (const char* key : {"search", "options"})
       if (base_[key].is_null()) base_[key] = Json::object();
     by_ = base_["options"].value("by", Json());
     base_["output"] = "live_time";
-    without_by_ = base_;
-    without_by_["options"].erase("by");
   }
 
-  Json answer(const std::function<void(size_t)>& make_room) && {
+  Json answer() && {
     const Json sweep = sweep_.is_null() ? Json::array({Json::object()}) : sweep_;
     std::vector<Asked> searches(sweep.size());
     // The strictest cut of a sweep is mostly at one of its ends, and spares the Alarm a census of the others.
@@ -199,13 +203,12 @@ class Inquiry {
       if (rows > kMostRateRows)
         fail(Fault::kInput, "live time: the rows of all parts are over the limit of {}. {}", kMostRateRows,
              place > 0 ? kSplitTheSweep : "Ask for fewer runs or intervals at a time.");
-      make_room(rows);
     }
     counts_.ask_all(by_.is_null() ? kMostSweptSearches : 1, whole_);
     live_times_.ask_all(kMostSweptSearches, whole_);
     take_samples(searches);
     if (sweep_.is_null())
-      whole_.update(report_of(searches[0]));
+      add_all(whole_, report_of(searches[0]));
     else
       for (const Asked& search : searches) {
         Json report = report_of(search);
@@ -277,7 +280,14 @@ class Inquiry {
 
     const bool sums_parts =
         pairs.lie_in_one() && !pairs.is_by_part() &&
-        (sorted.gates_by_part || !detector.off.own.empty() || vetoes_read(plan, request, detector));
+        (sorted.gates_by_part || pairs.differ_in_outages() || vetoes_read(plan, request, detector));
+    // Many parts may need the same thousands of others, so each list is made once.
+    std::map<PairParts::Needed, Questions::Group*> groups;
+    auto group_of = [&](std::optional<size_t> part) -> Questions::Group& {
+      const auto [known, is_new] = groups.try_emplace(pairs.further_needed(part));
+      if (is_new) known->second = &live_times_.group({{kNeededPartsKey, pairs.all_needed(known->first)}});
+      return *known->second;
+    };
     for (const int64_t value : values) {
       Expression also;
       std::vector<std::string> cuts;
@@ -288,7 +298,7 @@ class Inquiry {
       }
       std::vector<Share>& shares = asked.shares[value];
       auto add_share = [&](std::optional<size_t> part, bool is_summed) {
-        shares.push_back(share_of(search, changes, label, cuts, is_summed, pairs.needed(part)));
+        shares.push_back(share_of(search, changes, label, cuts, is_summed, group_of(part)));
         if (is_summed) shares.back().part = detector.text_of(detector.labels[part.value()]);
       };
       if (!sums_parts) {
@@ -366,7 +376,7 @@ class Inquiry {
 
   // `cuts` narrow the prompt to the share. If it `is_a_part`, the last does so to that part.
   Share share_of(const SpecEntry& search, const Json& changes, std::string label,
-                 std::span<const std::string> cuts, bool is_a_part, const Json& needed_parts) {
+                 std::span<const std::string> cuts, bool is_a_part, Questions::Group& of_live_time) {
     auto narrowed = [&](std::span<const std::string> more) {
       Json own = changes;
       if (!more.empty()) own["prompt"] = joined(search["prompt"], more);
@@ -374,9 +384,10 @@ class Inquiry {
     };
     for (const std::string& each : cuts) label += std::format("for {}: ", each);
     std::erase(label, '`');
-    Share share{&live_times_.add({{kNeededPartsKey, needed_parts}}, narrowed(cuts), label)};
+    Share share{&Questions::add(of_live_time, narrowed(cuts), label)};
     if (gives_rates_ || is_a_part)
-      share.counts = &counts_.add({{"output", "rates"}}, narrowed(cuts.last(is_a_part)), label);
+      share.counts =
+          &Questions::add(counts_.group({{"output", "rates"}}), narrowed(cuts.last(is_a_part)), label);
     return share;
   }
 
@@ -389,9 +400,12 @@ class Inquiry {
       Json unused = whole_;
       samples_.ask_all(kMostSweptSearches, unused);
     };
+    Json without_by = base_["options"];
+    without_by.erase("by");
     auto ask = [&](const Share& share, Json keys, const Json& others = {{"output", "rates"}}) {
       keys.update(others);
-      return &samples_.add(keys, share.live_time->changes, share.live_time->label);
+      keys["options"] = without_by;
+      return &Questions::add(samples_.group(keys), share.live_time->changes, share.live_time->label);
     };
     auto pairs_of = [](const Json* counts) {
       return counts ? std::ranges::fold_left((*counts)["counts"].get<std::vector<uint64_t>>(), uint64_t{0},
@@ -413,7 +427,8 @@ class Inquiry {
     });
     for_each_share([&](const Asked&, int64_t, Share& share) {
       if (share.places && !share.places->report["places"].empty())
-        share.at_places = ask(share, {{kPlacesKey, share.places->report["places"]}}, share.live_time->keys);
+        share.at_places =
+            ask(share, {{kPlacesKey, share.places->report["places"]}}, share.live_time->group.keys);
     });
     for_each_share([](const Asked& asked, int64_t, const Share& share) {
       if (share.at_places)
@@ -451,6 +466,7 @@ class Inquiry {
   static std::map<std::pair<int64_t, int64_t>, PartFigures> figures_of(const Share& share, int64_t value,
                                                                        const Asked& asked) {
     std::map<std::pair<int64_t, int64_t>, PartFigures> figures;
+    take_steps(kStepsPerRow * asked.rows.size());
     const Json* counts = counts_of(share.counts, value);
     for (const Json& row : share.live_time->report["live_time"]) figures[key_of(row)].live_time = &row;
     if (counts) {
@@ -484,6 +500,7 @@ class Inquiry {
                                          return figures_of(share, value, asked);
                                        }));
       for (const auto& [index, keys] : std::views::enumerate(asked.rows)) {
+        take_steps(kStepsPerRow * (1 + shares.size()));
         Json& row = rows[index * asked.shares.size() + place] = keys;
         std::vector<PartFigures> parts;
         for (auto& figures : all) count += parts.emplace_back(figures[key_of(keys)]).count;
@@ -501,15 +518,15 @@ class Inquiry {
           std::format(
               "In some rows {} is never live, so their rate is the sum of the others'. Use `by` to see each.",
               part));
-    return {{"count", gives_rates_ ? count : 0},
-            {gives_rates_ ? "rates" : "live_time", std::move(rows)},
-            {"clauses", asked.clauses}};
+    const char* const key = gives_rates_ ? "rates" : "live_time";
+    Json report = {{"count", gives_rates_ ? count : 0}, {key, nullptr}, {"clauses", asked.clauses}};
+    report[key] = std::move(rows);
+    return report;
   }
 
   const std::shared_ptr<const Timeline> timeline_;
   const Ask& ask_;
   Json base_;  // The request for the live time, without its sweep.
-  Json without_by_;
   const bool gives_rates_;
   Json sweep_, by_;
   Json whole_ = empty_report(*timeline_);
@@ -517,7 +534,7 @@ class Inquiry {
   std::optional<Gaps> gaps_;
   std::optional<Alarm> alarm_;
   bool has_own_quality_ = false;
-  Questions counts_{base_, ask_}, live_times_{base_, ask_}, samples_{without_by_, ask_};
+  Questions counts_{base_, ask_}, live_times_{base_, ask_}, samples_{base_, ask_};
 };
 
 }  // namespace
@@ -526,14 +543,11 @@ bool is_inquiry(std::string_view output) {
   return output == "live_time" || output == "rates" || is_listing(output);
 }
 
-Json inquire(Json request, const std::shared_ptr<const Timeline>& timeline, const Ask& ask,
-             const std::function<void(size_t)>& make_room) {
+Json inquire(Json request, const std::shared_ptr<const Timeline>& timeline, const Ask& ask) {
   note_sign_of_energies(request, ask);
-  if (!is_listing(request.value("output", ""))) return Inquiry(request, timeline, ask).answer(make_room);
+  if (!is_listing(request.value("output", ""))) return Inquiry(std::move(request), timeline, ask).answer();
   Json report = empty_report(*timeline);
-  report.update(listing(request, timeline, ask));
-  const std::string output = request["output"];
-  make_room(std::min(report[output]["start"].size() / kListedPerRow, kMostRateRows));
+  add_all(report, listing(request, timeline, ask));
   return report;
 }
 

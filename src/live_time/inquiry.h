@@ -18,8 +18,7 @@ bool is_inquiry(std::string_view output);
 // 3. The pairs are counted and the live time is measured: for each value of `by`, and for each part whose
 //    time is its own.
 //
-// `make_room` is told how many rows the answer will have, before they are made. Returns the report.
-Json inquire(Json request, const std::shared_ptr<const Timeline>& timeline, const Ask& ask,
-             const std::function<void(size_t rows)>& make_room);
+// Returns the report.
+Json inquire(Json request, const std::shared_ptr<const Timeline>& timeline, const Ask& ask);
 
 }  // namespace corrow

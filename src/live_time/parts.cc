@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/steps.h"
 #include "expr/analysis.h"
 #include "expr/lookup.h"
 #include "expr/suggest.h"
@@ -16,6 +17,8 @@ using expr::Expression;
 using expr::Input;
 using expr::Source;
 using enum expr::Subject;
+
+constexpr uint64_t kStepsPerPart = 10;
 
 void require_columns(const Plan& plan, std::span<const std::string> names) {
   std::vector<std::string> known;
@@ -212,14 +215,30 @@ std::vector<uint8_t> PairParts::looked_at(const Need& need, size_t part) const {
   return detector_.allows(with_values(need.cut, detector_.fixed(fixed_inputs_, part)));
 }
 
-std::array<std::set<uint32_t>, 2> PairParts::needed(std::optional<size_t> part) const {
-  auto parts = search_.needed_parts.of_all;
-  if (!part || !lie_in_one_ || detector_.off.own.empty()) return parts;
-  for (const auto& of_part = search_.needed_parts.of_part; std::set<uint32_t>& each : parts) {
-    if (!detector_.off.own[*part].empty()) each.insert(*part);
-    if (of_part.contains(*part)) each.insert_range(of_part.at(*part));
+PairParts::Needed PairParts::further_needed(std::optional<size_t> part) const {
+  Needed further;
+  if (!part || !lie_in_one_ || detector_.off.own.empty()) return further;
+  const auto& [of_all, of_part] = search_.needed_parts;
+  std::set<uint32_t> own = of_part.contains(*part) ? of_part.at(*part) : std::set<uint32_t>();
+  if (!detector_.off.own[*part].empty()) own.insert(*part);
+  take_steps(kStepsPerPart * (1 + own.size()));
+  for (const auto [more, common] : std::views::zip(further, of_all))
+    std::ranges::copy_if(own, std::inserter(more, more.end()),
+                         [&](uint32_t each) { return !common.contains(each); });
+  return further;
+}
+
+PairParts::Needed PairParts::all_needed(Needed further) const {
+  for (const auto [parts, common] : std::views::zip(further, search_.needed_parts.of_all)) {
+    take_steps(kStepsPerPart * common.size());
+    parts.insert_range(common);
   }
-  return parts;
+  return further;
+}
+
+bool PairParts::differ_in_outages() const {
+  return std::ranges::any_of(std::views::iota(size_t{0}, detector_.off.own.size()),
+                             [this](size_t part) { return further_needed(part) != Needed(); });
 }
 
 }  // namespace corrow

@@ -64,8 +64,12 @@ class PairParts {
   bool goes_by_part(const Need& need) const;
   std::vector<uint8_t> looked_at(const Need& need, size_t part) const;
 
-  // ProbeSpec::needed_parts, for the prompts in `part` or for all.
-  std::array<std::set<uint32_t>, 2> needed(std::optional<size_t> part) const;
+  using Needed = std::array<std::set<uint32_t>, 2>;  // As ProbeSpec::needed_parts.
+  // The parts that the prompts in `part` need, beyond those that all prompts do.
+  Needed further_needed(std::optional<size_t> part) const;
+  Needed all_needed(Needed further) const;
+  // Whether some part's pairs are shut out by an outage that leaves others' live.
+  bool differ_in_outages() const;
 
  private:
   const Detector& detector_;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "base/steps.h"
 
 namespace corrow {
 
@@ -20,22 +21,31 @@ std::string joined(const SpecEntry& written, std::span<const std::string> more) 
   return cut;
 }
 
-Questions::Question& Questions::add(const Json& keys, const Json& changes, const std::string& label) {
-  const auto [entry, is_new] = all_.try_emplace({keys.dump(), changes.dump()}, keys, changes, label);
-  if (is_new) by_keys_[entry->first.first].push_back(&entry->second);
+Questions::Group& Questions::group(const Json& keys) {
+  std::string text = keys.dump();
+  take_steps(text.size());
+  return groups_.try_emplace(std::move(text), keys).first->second;
+}
+
+Questions::Question& Questions::add(Group& group, const Json& changes, const std::string& label) {
+  const auto [entry, is_new] = group.questions.try_emplace(changes.dump(), group, changes, label);
+  take_steps(entry->first.size());
+  if (is_new) group.unasked.push_back(&entry->second);
   return entry->second;
 }
 
 void Questions::ask_all(size_t most_at_once, Json& whole) {
-  for (const auto& [keys, questions] : std::exchange(by_keys_, {}))
+  for (Group& group : groups_ | std::views::values) {
+    const std::vector<Question*> questions = std::exchange(group.unasked, {});
     for (const auto some : questions | std::views::chunk(most_at_once)) ask(some, whole);
+  }
 }
 
 // A sweep that is refused is asked for in halves, which ends either in answers or at the search that is to
 // blame.
 void Questions::ask(std::span<Question* const> some, Json& whole) const {
   Json request = request_, report;
-  request.update(some[0]->keys);
+  request.update(some[0]->group.keys);
   if (some.size() == 1)
     request["search"].update(some[0]->changes);
   else

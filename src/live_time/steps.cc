@@ -1,5 +1,6 @@
 #include "live_time/steps.h"
 
+#include "base/steps.h"
 #include "live_time/census.h"
 #include "live_time/outputs.h"
 #include "search/outputs/why.h"
@@ -8,6 +9,10 @@
 namespace corrow {
 
 Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
+  static const Error kTooLong(Fault::kInput,
+                              "planning the search is over the limit of 2 billion steps. Give it fewer or "
+                              "shorter cuts, vetoes or classes");
+  const StepLimit limit(2'000'000'000, kTooLong);
   const std::string output = request.value("output", "");
   if (output == "why") return why_search(request, timeline);
   if (request.contains(kSampleKey) || request.value(kWithoutKey, Json()) == Json::array({kLooksByPosition}))

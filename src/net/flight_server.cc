@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "base/mandate.h"
+#include "base/meter.h"
 #include "base/overloaded.h"
 #include "base/rights.h"
 #include "base/text.h"
@@ -27,6 +28,9 @@ namespace {
 constexpr unsigned kMostCompressingThreads = 4;
 constexpr unsigned kMostLanes = 4;
 constexpr unsigned kLeastCoresForLanes = 4;
+// While a search is planned, it is held about this many times over. Waiting for that room first wastes no
+// work.
+constexpr size_t kCopiesOfRequest = 4;
 constexpr int kBytesAhead = 4 << 20;  // Of each call. Linux lets TCP have about as much under way.
 
 void expect_ok(const arrow::Status& status) {
@@ -45,15 +49,17 @@ bool is_denied(const std::function<void()>& check_rights) {
 // One call's claim on the service.
 class Session {
  public:
-  Session(std::shared_ptr<const Service> service, FlightCall& call)
+  Session(std::shared_ptr<const Service> service, FlightCall& call, std::shared_ptr<RequestMemory> memory)
       : service_(std::move(service)), token_(call.bearer_token()), caller_(service_->authenticate(token_)) {
     caller_.gone = [&call] { return call.is_cancelled(); };
+    caller_.meter = std::make_shared<Meter>(std::move(memory), caller_.user, caller_.gone);
   }
 
   const std::string& token() const { return token_; }
   const Api& api() const { return service_->api; }
   const Caller& caller() const { return caller_; }
   void on_working(std::function<void()> tell) { caller_.working = std::move(tell); }
+  void on_announcing(std::function<void(const Json&)> send) { caller_.announce = std::move(send); }
   void on_large_answer(std::function<void(size_t)> make_room) { caller_.make_room = std::move(make_room); }
   // Throws kDenied if the user has lost a right that the call needs.
   void renew() const {
@@ -104,9 +110,34 @@ std::shared_ptr<arrow::util::Codec> requested_codec(const Json& request) {
   return arrow::util::Codec::Create(*arrow::util::Codec::GetCompressionType(name)).ValueOrDie();
 }
 
+// The stream of one download.
+class BatchWriter {
+ public:
+  explicit BatchWriter(FlightCall& call) : call_(call) {}
+
+  // False if the client has gone. All batches have the same schema.
+  bool write(const arrow::RecordBatch& batch, std::string note, bool is_last = false,
+             const std::shared_ptr<arrow::util::Codec>& codec = nullptr) {
+    arrow::ipc::IpcPayload payload;
+    if (const arrow::Schema& schema = *batch.schema(); !std::exchange(has_begun_, true)) {
+      expect_ok(
+          arrow::ipc::GetSchemaPayload(schema, {}, arrow::ipc::DictionaryFieldMapper(schema), &payload));
+      if (!call_.write(std::exchange(payload, {}), {})) return false;
+    }
+    const arrow::ipc::IpcWriteOptions options{.codec = codec,
+                                              .use_threads = arrow::GetCpuThreadPoolCapacity() > 1};
+    expect_ok(arrow::ipc::GetRecordBatchPayload(batch, options, &payload));
+    return call_.write(payload, std::move(note), is_last);
+  }
+
+ private:
+  FlightCall& call_;
+  bool has_begun_ = false;
+};
+
 // This thread spends most of its time compressing, encrypting and sending. So while a large batch goes out,
 // another thread prepares the next.
-void send(FlightCall& call, const Session& session, Download& download,
+void send(BatchWriter& writer, const Session& session, Download& download,
           const std::shared_ptr<arrow::util::Codec>& codec) {
   constexpr int64_t kLargeBatchRows = 2048;
   struct Message {
@@ -120,22 +151,14 @@ void send(FlightCall& call, const Session& session, Download& download,
     return {to_arrow(std::move(next->table), next->raw), std::move(next->note)};
   };
 
-  Message message = pull();
-  const std::shared_ptr<arrow::Schema> schema = message.batch->schema();
-  arrow::ipc::IpcPayload first;
-  expect_ok(arrow::ipc::GetSchemaPayload(*schema, {}, arrow::ipc::DictionaryFieldMapper(*schema), &first));
-  if (!call.write(first, {})) return;
-  while (message.batch) {
+  for (Message message = pull(); message.batch;) {
     const bool large = message.batch->num_rows() >= kLargeBatchRows;
     std::future<Message> next = std::async(large ? std::launch::async : std::launch::deferred, pull);
     {
-      const auto [batch, note] = std::move(message);
-      const arrow::ipc::IpcWriteOptions options{.codec = large ? codec : nullptr,
-                                                .use_threads = arrow::GetCpuThreadPoolCapacity() > 1};
-      arrow::ipc::IpcPayload payload;
-      expect_ok(arrow::ipc::GetRecordBatchPayload(*batch, options, &payload));
+      auto [batch, note] = std::move(message);
       const bool is_last = note.is_object() && note.value("done", false);
-      if (!call.write(payload, note.is_null() ? "" : to_text(note), is_last) || is_last) return;
+      std::string text = note.is_null() ? "" : to_text(std::exchange(note, nullptr));
+      if (!writer.write(*batch, std::move(text), is_last, large ? codec : nullptr) || is_last) return;
     }
     message = next.get();
   }
@@ -218,8 +241,10 @@ void serve_lane(const Session& session, const Json& request, OpenLanes& open_lan
 
 class FlightServer::Server : public grpc::Service {
  public:
-  Server(corrow::Service first, uint16_t port, const PortLimits& limits)
+  Server(corrow::Service first, uint16_t port, const PortLimits& limits,
+         std::shared_ptr<RequestMemory> requests)
       : service(std::make_shared<const corrow::Service>(std::move(first))),
+        requests_(std::move(requests)),
         memory_(limits.arrived_bytes),
         answers_(limits.answer_bytes),
         arrivals_(limits.arriving_bytes, port, std::bind_front(&PortMemory::excess, &memory_)),
@@ -240,7 +265,7 @@ class FlightServer::Server : public grpc::Service {
     const auto handle = [this, serve](Server*, grpc::ServerContext* context, FlightCall::Stream* stream) {
       FlightCall call(*context, *stream, arrivals_);
       try {
-        Session session(service, call);
+        Session session(service, call, requests_);
         (this->*serve)(call, session);
         return grpc::Status::OK;
       } catch (const Overloaded& error) {
@@ -293,19 +318,30 @@ class FlightServer::Server : public grpc::Service {
 
   void download(FlightCall& call, Session& session) {
     const auto watch = watched_.watch(session.token(), [&call] { call.interrupt(); });
+    BatchWriter writer(call);
+    session.on_announcing([&writer](const Json& note) { writer.write(*to_arrow({}, {}), to_text(note)); });
+    Meter& meter = *session.caller().meter;
     std::shared_ptr<arrow::util::Codec> codec;
     std::unique_ptr<Download> batches;
     {
-      PortMemory::Share memory(memory_);
-      flight::Text ticket;
-      call.read_request(ticket, memory);
-      const Json request = parse_request(ticket.text(), memory);
+      Meter::Share parsed(session.caller().meter);
+      const Json request = read_ticket(call, parsed);
+      meter.reserve(kCopiesOfRequest * parsed.bytes());
       codec = requested_codec(request);
       batches = session.run(session.api().downloads, request.at("op").get<std::string>(), request);
     }
-    send(call, session, *batches, codec);
+    meter.reserve(0);
+    send(writer, session, *batches, codec);
   }
 
+  Json read_ticket(FlightCall& call, Meter::Share& parsed) {
+    PortMemory::Share memory(memory_);
+    flight::Text ticket;
+    call.read_request(ticket, memory);
+    return parse_request(ticket.text(), [&parsed](size_t bytes) { parsed.resize(parsed.bytes() + bytes); });
+  }
+
+  const std::shared_ptr<RequestMemory> requests_;
   PortMemory memory_;
   PortMemory answers_;  // Apart, so that readers never keep a write out.
   Arrivals arrivals_;
@@ -314,8 +350,8 @@ class FlightServer::Server : public grpc::Service {
 };
 
 FlightServer::FlightServer(const std::string& listen, uint16_t port, const Credentials& credentials,
-                           Service service, PortLimits limits)
-    : server_(std::make_unique<Server>(std::move(service), port, limits)) {
+                           Service service, PortLimits limits, std::shared_ptr<RequestMemory> requests)
+    : server_(std::make_unique<Server>(std::move(service), port, limits, std::move(requests))) {
   ARROW_WARN_NOT_OK(arrow::SetCpuThreadPoolCapacity(std::min(core_count(), kMostCompressingThreads)),
                     "sizing threads");
   change_client_keys_every(limits.bytes_for_each_key);

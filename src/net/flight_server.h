@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/api.h"
+#include "base/request_memory.h"
 #include "net/credentials.h"
 
 namespace corrow {
@@ -31,7 +32,8 @@ struct PortLimits {
 class FlightServer {
  public:
   FlightServer(const std::string& listen, uint16_t port, const Credentials& credentials, Service service,
-               PortLimits limits = {});
+               PortLimits limits = {},
+               std::shared_ptr<RequestMemory> requests = std::make_shared<RequestMemory>());
   ~FlightServer();
 
   // Later calls go to `service`.

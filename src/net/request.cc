@@ -6,6 +6,10 @@
 namespace corrow {
 
 Json parse_request(std::string_view text, PortMemory::Share& memory) {
+  return parse_request(text, [&memory](size_t bytes) { memory.grow(bytes); });
+}
+
+Json parse_request(std::string_view text, const std::function<void(size_t)>& charge) {
   constexpr size_t kMaxParsedBytes = 512 << 20;
   if (text.size() > kMaxRequestBytes)
     fail(Fault::kInput, "a request may have at most {} bytes", kMaxRequestBytes);
@@ -18,7 +22,7 @@ Json parse_request(std::string_view text, PortMemory::Share& memory) {
            "a request may take at most {} MiB once it is parsed, and this one has too many values",
            kMaxParsedBytes >> 20);
     }
-    memory.grow(bytes);
+    charge(bytes);
   });
   if (!request.is_object()) fail(Fault::kInput, "a request must be a JSON object");
   return request;

@@ -58,6 +58,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Catalog& catalog, Peer
                return std::ranges::contains(storage_.all_holders({&segment.footer.volume, 1}).front(),
                                             peers_.self());
              }),
+      loan_(options.request_memory->borrow_by(std::bind_front(&MemoryCache::lend, &cache_.memory()))),
       warming_({.snapshots = [this] { return datasets_.latest_seen(); },
                 .ranks = [this] { return storage_.ranks(); },
                 .cache_bytes = options.cache_bytes,
@@ -71,7 +72,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Catalog& catalog, Peer
                     }},
                counters),
       worker_(datasets_, cache_, disk_pace_, warming_, peers, Seal(options.storage.cluster_id), options.cores,
-              counters),
+              options.request_memory, counters),
       searches_(
           catalog_, datasets_, storage_.reader(), peers, [this] { return storage_.roster(); }, worker_,
           counters),

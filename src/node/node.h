@@ -22,7 +22,8 @@ struct NodeOptions {
   KeyOptions keys;
   std::string admin_token_sha256;
   unsigned cores = core_count();
-  size_t cache_bytes = usable_memory() / 3;                                 // Loads may take another third.
+  size_t cache_bytes = usable_memory() / 3;  // Loads may take another third.
+  std::shared_ptr<RequestMemory> request_memory = std::make_shared<RequestMemory>();
   std::function<Json()> describe_searches = [] { return Json::object(); };  // See Monitor.
 };
 
@@ -63,6 +64,7 @@ class Node {
   DiskPace disk_pace_;
   TimedSource index_source_{storage_.reader(), disk_pace_};
   SegmentCache cache_;
+  std::shared_ptr<void> loan_;  // Of the cache's memory, to requests.
   Warming warming_;
   Worker worker_;
   Searches searches_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/meter.h"
 #include "base/threads.h"
 
 namespace corrow {
@@ -21,6 +22,10 @@ constexpr int kWorkPerPlanning = 4;
 constexpr Duration kLongestWait = 10s;
 constexpr size_t kLeastPageBytes = 64 << 10;
 constexpr size_t kMostPageBytes = 4 << 20;
+// The rows are put together and then encoded, and a tally's bins take 8 bytes, and 16 and more to encode.
+constexpr size_t kCopiesOfRows = 3, kBytesPerBin = 32;
+// Planning that takes longer gives way as a page does.
+constexpr Duration kLongPlanning = 50ms;
 
 // Ends a page whose slice stays to do.
 struct Dropped : std::exception {};
@@ -30,13 +35,14 @@ struct Dropped : std::exception {};
 //
 // A page that outlasts its turn needs a place in the budget. If it gets none it is dropped, and the job goes
 // on with a runner for each place that it has. With none at all, it waits for one and holds no page
-// meanwhile.
+// meanwhile. The same goes for a page that finds no memory.
 //
 // A call that proves dearer than its rank says goes back early, for the gateway to rank the search anew.
 class Job : public std::enable_shared_from_this<Job> {
  public:
   Job(const SliceCall& call, std::shared_ptr<const Timeline> timeline, Plans& plans, SegmentCache& cache,
-      Scheduler& scheduler, SearchBudget& budget, std::shared_ptr<Effort> effort, std::stop_token abandoned)
+      Scheduler& scheduler, SearchBudget& budget, std::shared_ptr<RequestMemory> memory,
+      std::shared_ptr<Effort> effort, std::stop_token abandoned)
       : call_(call),
         timeline_(std::move(timeline)),
         plans_(plans),
@@ -44,7 +50,10 @@ class Job : public std::enable_shared_from_this<Job> {
         scheduler_(scheduler),
         budget_(budget),
         effort_(std::move(effort)),
-        abandoned_(std::move(abandoned)) {
+        abandoned_(std::move(abandoned)),
+        meter_(std::make_shared<Meter>(
+            std::move(memory), call.query.user, [this] { return abandoned_.stop_requested(); },
+            Meter::From::kNode)) {
     effort_->size = call.rank.size;
   }
 
@@ -75,8 +84,12 @@ class Job : public std::enable_shared_from_this<Job> {
   SliceReply finish() {
     std::unique_lock lock(mutex_);
     await_pages(lock);
-    if (most_runners_ == 0 && done_.empty() && !failure_) {
+    while (most_runners_ == 0 && done_.empty() && !failure_) {
+      places_.clear();
+      const size_t lacked = lacked_;
       lock.unlock();
+      meter_->require_within_limit(lacked);
+      meter_->reserve(2 * lacked);
       SearchBudget::Place place =
           budget_.await_place(call_.query.user, Clock::now() + kLongestWait, abandoned_);
       lock.lock();
@@ -89,7 +102,6 @@ class Job : public std::enable_shared_from_this<Job> {
       await_pages(lock);
     }
     places_.clear();
-    const Admission::Ticket bins = std::move(bins_);
     if (failure_) std::rethrow_exception(failure_);
 
     SliceReply reply{.tally = std::move(tally_), .work = effort_->spent()};
@@ -149,15 +161,24 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
   // The first runner plans, so that a call which only waits costs nothing.
-  const Search& search() {
+  const Search& search(const std::function<void()>& give_way) {
     if (!search_) {
       const Duration before = thread_time();
-      search_ = plans_.of(call_.query, timeline_);
+      Meter::Share planned(meter_);
+      std::shared_ptr<const Search> search = [&] {
+        const Meter::Work work(planned, [&, long_from = Clock::now() + kLongPlanning] {
+          if (Clock::now() > long_from) give_way();
+        });
+        return plans_.of(call_.query, timeline_);
+      }();
+      const size_t bytes = planned.bytes() + kBytesPerBin * search->bins();
+      planned.resize(0);
+      kept_.resize(bytes);
+      search_ = std::move(search);
       const Duration planning = thread_time() - before;
       std::lock_guard lock(mutex_);
       plan_repaid_ = Clock::now() + kWorkPerPlanning * planning;
       if (Clock::now() - arrival_ >= kSliceWorkTime) rested_.notify_all();
-      bins_ = budget_.admit_bins(call_.query.user, search_->bins());
       alone_until_ = Clock::now() + kWorthHelp;
     }
     return *search_;
@@ -200,10 +221,15 @@ class Job : public std::enable_shared_from_this<Job> {
         if (Scheduler::turn_is_over()) await_turn(placed);
       };
       try {
-        Page page =
-            search().run(slice, {page_bytes_, Clock::now() + kUnitTime, abandoned_, give_way}, cache_);
+        Page page = run_page(slice, give_way);
         lock.lock();
+        if (page.rows.rows > 0) kept_.resize(kept_.bytes() + kCopiesOfRows * page.rows.bytes());
         record(slice, std::move(page));
+      } catch (const Meter::NoRoom& lack) {
+        if (!lock) lock.lock();
+        todo_[slice.from] = slice.end;
+        most_runners_ = std::min(most_runners_, running_ - 1);
+        if (running_ == 1) lacked_ = lack.bytes;
       } catch (const Dropped&) {
         lock.lock();
         todo_[slice.from] = slice.end;
@@ -220,6 +246,13 @@ class Job : public std::enable_shared_from_this<Job> {
     --runners_;
     add_runners();
     if (running_ == 0 && !wants_work()) rested_.notify_all();
+  }
+
+  Page run_page(const Slice& slice, const std::function<void()>& give_way) {
+    const Search& planned = search(give_way);
+    Meter::Share held(meter_);
+    const Meter::Work work(held);
+    return planned.run(slice, {page_bytes_, Clock::now() + kUnitTime, abandoned_, give_way}, cache_);
   }
 
   void await_turn(bool& placed) {
@@ -280,6 +313,7 @@ class Job : public std::enable_shared_from_this<Job> {
   SearchBudget& budget_;
   const std::shared_ptr<Effort> effort_;
   const std::stop_token abandoned_;
+  const std::shared_ptr<Meter> meter_;
   size_t page_bytes_ = 0;
 
   // These are set while there is only one runner.
@@ -297,7 +331,8 @@ class Job : public std::enable_shared_from_this<Job> {
   uint64_t rows_left_ = 0;
   std::optional<std::pair<Duration, uint64_t>> after_first_unit_;  // The call's work, and the rows left.
   std::optional<Duration> foreseen_;                               // The search's size.
-  Admission::Ticket bins_;
+  Meter::Share kept_{meter_};                                      // The plan, the tally and the rows.
+  size_t lacked_ = 0;  // The bytes that the job needed when its only page found no memory.
   std::vector<SearchBudget::Place>
       places_;  // One for each placed page. The job keeps the last until it ends.
   size_t placed_pages_ = 0;
@@ -315,9 +350,10 @@ class Job : public std::enable_shared_from_this<Job> {
 
 SliceReply run_slices(const SliceCall& call, std::shared_ptr<const Timeline> timeline, Plans& plans,
                       SegmentCache& cache, Scheduler& scheduler, SearchBudget& budget,
-                      std::shared_ptr<Effort> effort, const std::stop_token& abandoned) {
+                      std::shared_ptr<RequestMemory> memory, std::shared_ptr<Effort> effort,
+                      const std::stop_token& abandoned) {
   auto job = std::make_shared<Job>(call, std::move(timeline), plans, cache, scheduler, budget,
-                                   std::move(effort), abandoned);
+                                   std::move(memory), std::move(effort), abandoned);
   job->start();
   return job->finish();
 }

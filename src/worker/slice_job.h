@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/request_memory.h"
 #include "worker/effort.h"
 #include "worker/plans.h"
 #include "worker/scheduler.h"
@@ -19,6 +20,7 @@ inline constexpr Duration kLongestPage = 10min;
 // or bytes are spent, or it is abandoned. The segments of `timeline` may differ from the gateway's.
 SliceReply run_slices(const SliceCall& call, std::shared_ptr<const Timeline> timeline, Plans& plans,
                       SegmentCache& cache, Scheduler& scheduler, SearchBudget& budget,
-                      std::shared_ptr<Effort> effort, const std::stop_token& abandoned);
+                      std::shared_ptr<RequestMemory> memory, std::shared_ptr<Effort> effort,
+                      const std::stop_token& abandoned);
 
 }  // namespace corrow

@@ -8,7 +8,8 @@
 namespace corrow {
 
 Worker::Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& disk, const Warming& warming,
-               Transport& transport, Seal seal, unsigned cores, Counters& counters)
+               Transport& transport, Seal seal, unsigned cores, std::shared_ptr<RequestMemory> memory,
+               Counters& counters)
     : datasets_(datasets),
       cache_(cache),
       warming_(warming),
@@ -16,6 +17,7 @@ Worker::Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& disk, co
       slice_calls_(counters["slice_calls"]),
       running_(counters["slice_calls_running"]),
       disk_(disk),
+      memory_(std::move(memory)),
       budget_(cores),
       scheduler_(cores, backlog_) {
   transport.serve(std::string(kSliceMethod), std::bind_front(&Worker::work, this));
@@ -41,7 +43,7 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   const std::vector<Slice> declined =
       call.may_decline ? warming_.take_cold(call.slices, *timeline) : std::vector<Slice>();
   SliceReply reply =
-      run_slices(call, std::move(timeline), plans_, cache_, scheduler_, budget_, effort, abandoned);
+      run_slices(call, std::move(timeline), plans_, cache_, scheduler_, budget_, memory_, effort, abandoned);
   reply.declined = !declined.empty();
   for (const Slice& slice : declined) reply.spans.push_back({slice.from});
   std::ranges::inplace_merge(reply.spans, reply.spans.end() - std::ssize(declined), {}, &Span::from);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/request_memory.h"
 #include "base/transport.h"
 #include "dataset/datasets.h"
 #include "worker/admission.h"
@@ -20,7 +21,8 @@ class Worker {
  public:
   // `disk` is of the TimedSource that `cache` reads from.
   Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& disk, const Warming& warming,
-         Transport& transport, Seal seal, unsigned cores, Counters& counters);
+         Transport& transport, Seal seal, unsigned cores, std::shared_ptr<RequestMemory> memory,
+         Counters& counters);
 
   float stretch() const { return scheduler_.stretch(); }
   float most_stretch() const { return scheduler_.most_stretch(); }
@@ -52,6 +54,7 @@ class Worker {
   Counter& slice_calls_;
   Counter& running_;  // Repair gives way to them.
   const DiskPace& disk_;
+  const std::shared_ptr<RequestMemory> memory_;
   Admission backlog_{"calls for slices", {.each_user = 256, .all = 512}};
   Admission line_{"calls of dear searches", {.each_user = 192, .all = 320}};
   mutable Plans plans_;

@@ -22,6 +22,7 @@ RANGES: dict[str, tuple[float, float]] = {
     "rebalance_pause_seconds": _SECONDS,
     "repair_bytes_per_second": (1, _ANY),
     "repair_delay_seconds": _SECONDS,
+    "request_bytes": (16 << 20, _ANY),
     "scrub_bytes_per_second": (1, _ANY),
     "scrub_pause_seconds": _SECONDS,
     "segment_rows": (1, 1 << 24),

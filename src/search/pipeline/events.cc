@@ -7,6 +7,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "base/steps.h"
 #include "index/tiles.h"
 #include "search/pipeline/looks.h"
 
@@ -53,6 +54,7 @@ struct Events::List {
   template <class Make>
   const Lent& remembered(Aspect aspect, Make make) {
     if (const Lent* own = find(aspect)) return *own;
+    take_steps(size);
     auto room = room_for(size * aspect.width(reader.plan()));
     if (size > 0) make(static_cast<void*>(room.get()));
     return known.emplace_back(aspect, std::move(room)).second;

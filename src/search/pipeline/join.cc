@@ -526,7 +526,7 @@ void Join::match(const Events& events, const Events& delayed, Spans spans, const
 }
 
 size_t Join::batch() {
-  return parts_for(pager_.at_once(std::max<size_t>(plan_.batch, kSmallestBatch), batches_++),
+  return parts_for(pager_.at_once(plan_.at_once(std::max<size_t>(plan_.batch, kSmallestBatch)), batches_++),
                    plan_.most_shifts_of_pair);
 }
 

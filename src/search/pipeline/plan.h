@@ -100,6 +100,13 @@ struct Plan {
     return role == kPromptRole || (role == kDelayedRole && search().window);
   }
 
+  // A list keeps each column that is read of its events. This is how many to list, in place of `most` events
+  // with a few dozen columns.
+  size_t at_once(size_t most) const {
+    constexpr size_t kFewColumns = 64;
+    return needs.columns.size() <= kFewColumns ? most : most / needs.columns.size() * kFewColumns + 1;
+  }
+
   // Holds the time from any pair's prompt to its delayed event.
   Offsets span() const { return {stretches.front().low, stretches.back().high}; }
 

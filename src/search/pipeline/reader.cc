@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "base/steps.h"
+
 namespace corrow {
 namespace {
 
 constexpr size_t kMostRecent = 8;  // Segments.
 constexpr size_t kMostRecentLayers = 16;
+constexpr uint64_t kStepsBetweenPauses = 1000;
 
 // About how many lie before `time`, if each block's are evenly spread.
 double entries_before(const SegmentIndex::Layer& layer, Nanos time) {
@@ -25,6 +28,7 @@ double entries_before(const SegmentIndex::Layer& layer, Nanos time) {
 void Reader::pause_point() const {
   if (limits_.give_way) limits_.give_way();
   end_if(limits_.abandoned);
+  take_steps(kStepsBetweenPauses);
 }
 
 const Timeline::Segment& Reader::segment_at(uint64_t row) const {

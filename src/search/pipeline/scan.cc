@@ -117,7 +117,7 @@ Scan::Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange ro
 Events Scan::next(size_t most_events, size_t room) {
   const std::span<const Interval> times = times_;
   steps_ = 0;
-  const size_t most = std::max<size_t>(std::min(most_events, room), 1);
+  const size_t most = std::max<size_t>(reader_.plan().at_once(std::min(most_events, room)), 1);
   // If no other role passes over these rows, their bytes need only last for this chunk.
   const bool is_only_pass = reader_.plan().roles.size() == 1 && !reader_.common;
   if (is_only_pass && source_) source_->forget_before(entry_);

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "base/steps.h"
 #include "expr/analysis.h"
 
 namespace corrow {
@@ -15,12 +16,10 @@ using expr::Op;
 // Nested lists can take exponential time, so a proof gives up after this many steps.
 constexpr int kMostSteps = 20'000;
 
-thread_local ProofLimit* limit_in_force = nullptr;
-
 // Classes and near outputs go by names, which mean nothing outside their search. A table is the same only as
 // its very self.
 bool same_value(const Node& a, const Node& b) {
-  ProofLimit::take_steps();
+  take_steps(kStepsPerProofStep);
   if (a.op != b.op || a.table != b.table) return false;
   if (a.op == Op::kNumber)
     return std::bit_cast<uint64_t>(a.number.real) == std::bit_cast<uint64_t>(b.number.real) &&
@@ -40,7 +39,7 @@ bool follows_by_ranges(const Node& given, const Node& wanted) {
       second(expr::NodePtr(expr::NodePtr(), &wanted));
   const std::vector<expr::Input> inputs = second.inputs();
   if (inputs.size() != 1 || inputs[0].source != expr::Source::kColumn) return false;
-  ProofLimit::take_steps(kStepsPerNode * (given.size + wanted.size));
+  take_steps(kStepsPerProofStep * kStepsPerNode * (given.size + wanted.size));
   return !can_fail(second, {{inputs[0], implied(first, inputs[0])}});
 }
 
@@ -66,7 +65,7 @@ struct Claim {
 class Prover {
  public:
   bool implies(Claim given, Claim wanted) {
-    ProofLimit::take_steps();
+    take_steps(kStepsPerProofStep);
     if (++steps_ > kMostSteps) return false;
     given = given.unnegated();
     wanted = wanted.unnegated();
@@ -128,18 +127,6 @@ bool implies(const expr::Expression& cut, Classes classes, const expr::Expressio
 
 bool is_same(const expr::Expression& one, const expr::Expression& other) {
   return &one.root() == &other.root() || same_value(one.root(), other.root());
-}
-
-ProofLimit::ProofLimit(uint64_t steps, Error beyond) : left_(steps), beyond_(std::move(beyond)) {
-  limit_in_force = this;
-}
-
-ProofLimit::~ProofLimit() { limit_in_force = nullptr; }
-
-void ProofLimit::take_steps(uint64_t count) {
-  if (!limit_in_force) return;
-  if (limit_in_force->left_ < count) throw Error(limit_in_force->beyond_);
-  limit_in_force->left_ -= count;
 }
 
 bool sees_no_more(const LookSpec& look, Classes classes, const LookSpec& wider, Classes its_classes) {

@@ -2,7 +2,6 @@
 
 #include <span>
 
-#include "base/error.h"
 #include "search/spec/spec.h"
 
 // Proofs that one search's cut passes nothing which another's fails. A sweep's searches share work only by
@@ -23,19 +22,7 @@ bool implies(const expr::Expression& cut, Classes classes, const expr::Expressio
 // Whether they are the same term by term. Two that read a class or a near are only if they are one.
 bool is_same(const expr::Expression& one, const expr::Expression& other);
 
-// While it lives, the proofs on its thread share this many steps. Then they throw `beyond`.
-class ProofLimit {
- public:
-  ProofLimit(uint64_t steps, Error beyond);
-  ProofLimit(const ProofLimit&) = delete;
-  ~ProofLimit();
-
-  static void take_steps(uint64_t count = 1);
-
- private:
-  uint64_t left_;
-  const Error beyond_;
-};
+inline constexpr uint64_t kStepsPerProofStep = 20;  // See take_steps().
 
 // Whether `wider` sees every event that `look` sees, around any pair.
 bool sees_no_more(const LookSpec& look, Classes classes, const LookSpec& wider, Classes its_classes);

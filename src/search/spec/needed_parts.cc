@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/steps.h"
 #include "expr/analysis.h"
 #include "expr/program.h"
 #include "search/spec/cut_parts.h"
@@ -157,6 +158,7 @@ std::vector<uint8_t> allowed_by(const Expression& cut, const Quality& quality,
     });
   }),
                               expr::Layout::of(schema));
+  take_steps(labels.size() * schema.size());
   std::vector<std::vector<int64_t>> columns(schema.size());
   for (const Label& label : labels)
     for (auto [column, value] : std::views::zip(columns, label)) column.push_back(value);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/mix.h"
+#include "base/steps.h"
 #include "search/spec/cut_parts.h"
 #include "search/spec/implication.h"
 #include "search/spec/reach.h"
@@ -80,7 +81,7 @@ bool is_plain_efficiency(const Expression& test) {
   const expr::Node& node = test.root();
   const std::optional<Bound> bound = Bound::of(node);
   if (!bound || expr::has_lookup(node)) return false;
-  ProofLimit::take_steps(node.size);
+  take_steps(kStepsPerProofStep * node.size);
   if (!expr::can_pass(test)) return false;
   if (bound->term == 0 && node.operands[0]->input.source == expr::Source::kDistance) return true;
   const std::vector<expr::Input> inputs = test.inputs();

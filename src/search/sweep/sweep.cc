@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/steps.h"
 #include "search/pipeline/name_check.h"
 #include "search/spec/implication.h"
 #include "search/sweep/varied_pairs.h"
@@ -15,8 +16,8 @@ constexpr size_t kMostBins = 4'000'000;
 constexpr size_t kBinsPerSlot = 256;  // What a tally's smallest arrays take.
 constexpr size_t kMostIncrements = 2 * kMostBins;
 constexpr Duration kTimePerPage = 30ms;
-// About a second's work. Planning can't be cancelled, and proofs grow as the square of the cuts.
-constexpr uint64_t kMostProofSteps = 20'000'000;
+// A few seconds' work, which each node repeats. Proofs grow as the square of the cuts.
+constexpr uint64_t kMostPlanningSteps = 500'000'000;
 
 }  // namespace
 
@@ -35,10 +36,10 @@ Sweep::Planned::Planned(Family family, const std::shared_ptr<const Timeline>& ti
 }
 
 Sweep::Sweep(const Json& request, const std::shared_ptr<const Timeline>& timeline, const OutputMaker& make) {
-  const ProofLimit limit(
-      kMostProofSteps,
+  const StepLimit limit(
+      kMostPlanningSteps,
       Error(Fault::kInput, std::format("comparing the sweep's cuts is over the limit of {} steps. {}",
-                                       kMostProofSteps, kSplitTheSweep)));
+                                       kMostPlanningSteps, kSplitTheSweep)));
   for (Family& family : read_families(request, *timeline)) {
     for (const SearchSpec& variant : family.variants)
       for (const std::string& warning : variant.warnings)

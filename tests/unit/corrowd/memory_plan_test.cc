@@ -11,7 +11,9 @@ TEST(MemoryPlan, TheBudgetsFitEveryMachineOf4GBOrMore) {
     for (const unsigned cores : {1, 2, 4, 64}) {
       const MemoryPlan plan(memory, cores);
       const uint64_t sum =
-          plan.arriving + plan.arrived + 2 * plan.for_method + plan.appends + plan.loads + plan.cache;
+          plan.arriving + plan.arrived + 2 * plan.for_method + plan.appends + plan.loads + plan.reading;
+      EXPECT_LT(plan.requests, plan.reading);
+      EXPECT_GT(plan.requests, 600 << 20);
       EXPECT_LE(sum + MemoryPlan::kRestBytes, memory) << cores << " cores";
     }
   }

@@ -50,6 +50,16 @@ TEST_F(Cache, WhatWasUsedLongestAgoGoesFirst) {
   for (uint64_t number = 0; number <= 10; ++number) EXPECT_EQ(cache.has({.detail = number}), number != 1);
 }
 
+TEST_F(Cache, KeepsNothingInWhatItHasLent) {
+  scan(0, 10);
+  cache.lend(6 * kUsual);
+  EXPECT_TRUE(use(10));
+  for (uint64_t number = 0; number <= 10; ++number) EXPECT_EQ(cache.has({.detail = number}), number > 6);
+  cache.lend(0);
+  scan(20, 26);
+  EXPECT_TRUE(cache.has({.detail = 7}));
+}
+
 TEST_F(Cache, AScanOfMoreThanFitsKeepsAPart) {
   scan(0, 25);
   for (int turn = 0; turn < 5; ++turn) EXPECT_EQ(scan(0, 25), 15);

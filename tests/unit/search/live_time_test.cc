@@ -180,7 +180,7 @@ Json inquired(TestSnapshot& snapshot, const Json& request, const Driving& drivin
     return answer.report;
   };
   try {
-    return inquire(request, snapshot.timeline(), ask, [](size_t) {});
+    return inquire(request, snapshot.timeline(), ask);
   } catch (const Error& error) {
     return error.what();
   }

@@ -58,10 +58,6 @@ TEST_F(Budget, ARefusalNamesItsCause) {
   take_all("ada", false);
   EXPECT_THAT([&] { budget.await_place("ada", Clock::now(), {}); },
               testing::ThrowsMessage<Error>(testing::ContainsRegex("memory budget.*'ada' holds 6")));
-  const auto bins = budget.admit_bins("ada", 15'000'000);
-  EXPECT_THAT([&] { budget.admit_bins("ada", 2'000'000); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("histogram bins")));
-  EXPECT_TRUE(budget.admit_bins("bob", 2'000'000));
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ class WideWindows : public testing::Test {
       call.slices = std::exchange(left, {});
       Plans plans;
       const SliceReply reply = run_slices(call, snapshot.timeline(), plans, snapshot.cache(), scheduler,
-                                          budget, std::make_shared<Effort>(pace), abandoned);
+                                          budget, memory, std::make_shared<Effort>(pace), abandoned);
       add(total, reply.tally);
       for (auto span = reply.spans.begin(); span != reply.spans.end(); ++span) {
         if (span->rows) continue;
@@ -62,6 +62,7 @@ class WideWindows : public testing::Test {
         {"where", "n_count > 30000"}}}};
   Admission calls{"calls", {}};
   SearchBudget budget{kCores};
+  const std::shared_ptr<RequestMemory> memory = std::make_shared<RequestMemory>(32 << 20);
   DiskPace pace;
   Scheduler scheduler{kCores, calls};
 };
@@ -85,9 +86,30 @@ TEST_F(WideWindows, ACallThatProvesDearGoesBackAtOnce) {
                        .stretch = 1e6};
   Plans plans;
   const SliceReply reply = run_slices(call, snapshot.timeline(), plans, snapshot.cache(), scheduler, budget,
-                                      std::make_shared<Effort>(pace), {});
+                                      memory, std::make_shared<Effort>(pace), {});
   EXPECT_FALSE(is_finished(reply));
   EXPECT_TRUE(is_dear(reply.size));
+}
+
+TEST_F(WideWindows, ACallWithNoMemoryWaitsForItAndOneThatCanNeverFitIsRefused) {
+  const auto with_bins = [this](int bins) {
+    const Json axis = {{"of", "prompt.energy"}, {"bins", bins}, {"range", {0, 1000}}};
+    const Json histogram = {
+        {"output", "histogram"}, {"search", Json::object()}, {"options", {{"axes", {axis, axis}}}}};
+    const SliceCall call{.query = {.user = "ada", .request = histogram.dump()},
+                         .byte_budget = 1 << 20,
+                         .slices = {{.end = 100}}};
+    Plans plans;
+    return run_slices(call, snapshot.timeline(), plans, snapshot.cache(), scheduler, budget, memory,
+                      std::make_shared<Effort>(pace), {});
+  };
+  RequestMemory::Account others{.is_of_client = false};
+  memory->set(others, 31 << 20);
+  auto reply = std::async(std::launch::async, with_bins, 500);
+  EXPECT_EQ(reply.wait_for(50ms), std::future_status::timeout);
+  memory->set(others, 0);
+  EXPECT_TRUE(is_finished(reply.get()));
+  EXPECT_THAT([&] { with_bins(1000); }, testing::ThrowsMessage<Error>(testing::HasSubstr("limit of 24 MiB")));
 }
 
 TEST_F(WideWindows, ACallWithNoPlaceWaitsAndThenManagesWithOne) {
