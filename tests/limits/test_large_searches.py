@@ -111,9 +111,11 @@ def test_parts_that_all_need_each_other_have_one_live_time(small):
 
 
 def test_a_request_that_can_never_fit_is_an_input_error(small):
-    axes = [{"of": "dt", "bins": 1200, "range": ["0 ns", "1.2 ms"]}]
+    options = {"axes": [{"of": "prompt.energy", "bins": 970, "range": [0, 10]}] * 2}
+    sweep = [{"prompt": f"energy > {limit}"} for limit in range(4)]
+    _, batches = ask(Config.read(small.config), search=NEXT, output="histogram", options=options, sweep=sweep)
     with pytest.raises(InputError, match="limit of 192 MiB"):
-        small.connect().snapshot().histogram(axes, **NEXT, per="4 ms")
+        list(batches)
 
 
 def test_stalled_readers_with_long_lists_shut_out_neither_small_searches_nor_other_users(small):
