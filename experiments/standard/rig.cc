@@ -50,7 +50,7 @@ void show_skims(const SegmentIndex& index) {
       if (box == RowSet::kNoBox) continue;
       text += "[";
       for (const ValueLimits& l : index.skims.boxes[box])
-        text += index.schema[l.column].name + (l.ones | l.zeros    ? std::format("&{:x} ", l.ones | l.zeros)
+        text += (l.column == ValueLimits::kRadius ? "r" : index.schema[l.column].name) + (l.ones | l.zeros    ? std::format("&{:x} ", l.ones | l.zeros)
                                                : l.high < INFINITY ? std::format(">{:.3g} ", l.high)
                                                                    : std::format("<{:.3g} ", l.low));
       text += "]";
@@ -63,7 +63,8 @@ void show_skims(const SegmentIndex& index) {
     std::print("  {:2} {:6.3f}% {} {}", layer, 100. * index.layers[layer].entries / index.rows, "acb"[r.part],
                set(r.rows));
     std::print(" use {}{}", r.use, std::array{"", " unshaded P", " unshaded D"}[r.unshaded]);
-    if (!r.is_list())
+    if (r.is_band()) std::print(" band outside {}", set(r.prompts));
+    if (r.is_of_pairs())
       std::print(" P {} D {} span {} around {} reach {:.0f}{} key {}", set(r.prompts), set(r.delayed),
                  r.span / 1000, r.around / 1000, r.reach, r.nan_is_close ? " or NaN" : "",
                  r.key == SkimRule::kNoKey ? "-" : index.schema[r.key].name);
@@ -192,8 +193,8 @@ int main(int, char** arguments) {
       if (plan.pair_condition.reach) std::print(" within {:.0f}", plan.pair_condition.reach->radius);
       for (size_t role = 0;
            const RoleLayers& each : plan.layer_chooser->choose(*index, timeline->runs[0].number)) {
-        std::print(" {:.14}={}", plan.roles[role++].name, each.in(0));
-        if (!index->skims.edges.empty()) std::print("/{}", each.in(1));
+        std::print(" {:.14}={:n}", plan.roles[role++].name, std::span(each.in(0)));
+        if (!index->skims.edges.empty()) std::print("/{:n}", std::span(each.in(1)));
       }
       std::println("");
     }
@@ -205,8 +206,8 @@ int main(int, char** arguments) {
       }
     Sum& sum = sums[kind];
     const Plan plan(request, timeline);
-    const uint32_t layer = plan.layer_chooser->choose(*index, timeline->runs[0].number)[0].in(0);
-    const int fate = layer == 0 || index->skims.all[layer - 1].is_list() ? 2 : source.bytes > rows;
+    const uint32_t layer = plan.layer_chooser->choose(*index, timeline->runs[0].number)[0].in(0).front();
+    const int fate = layer == 0 || !index->skims.all[layer - 1].is_of_pairs() ? 2 : source.bytes > rows;
     ++sum.by_fate[fate].first, sum.by_fate[fate].second +=
         getenv("MODEL") ? (0.15 * rows + 12 * counters["skim_rows_searched"] + 2 * counters["exact_rows_searched"] + 0.4 * source.bytes) / 1e6
                         : ms + bursts;

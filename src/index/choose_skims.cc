@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "index/footer.h"
+#include "index/skim_bands.h"
 #include "index/skim_captures.h"
 #include "index/skim_muons.h"
 #include "index/skim_pairs.h"
@@ -16,15 +17,13 @@ namespace {
 
 // These are shares of a segment's rows.
 constexpr std::array kRoomOfPairs = {0.24, 0.04};  // By ladder.
+constexpr double kMostInBands = 0.3;
 constexpr double kLongestList = 0.2;
-constexpr double kShortList =
-    1.0 / 24;  // The price of the likeliest size's pairs. Other columns' lists cost more.
 constexpr double kShortestList = 1.0 / 4096;
 constexpr double kFewNans = 0.02;
-constexpr double kMostParents = 1.0 / 90;
+constexpr double kMostParents = 1.0 / 90;  // A list that is no longer is short.
 
 constexpr double kListStep = 0.35;  // Each list of a column has at most this share of the last.
-constexpr double kUseOfList = 200;  // As in SkimRule::use, if its column is a likely one.
 constexpr size_t kMostSkimsOfSegment = 96;
 // A shadow should hold nearly all captures, and be no longer than a usual veto.
 constexpr Nanos kShortShadow = 300'000, kLongShadow = 1'000'000;
@@ -34,14 +33,38 @@ constexpr double kLongestWithTwins = 0.015;  // A longer one is mostly of other 
 constexpr uint16_t kLeastUseForTwins = 100;
 constexpr Nanos kFollowingSpan = 3'000'000;
 
-// For all skims. They may take a quarter of the segment's bytes, and 20 more for each row.
+// The order in which skims get room. Those of one claim go from the shortest up, but pairs by their use.
+enum class Claim : uint8_t {
+  kBands,
+  kMainSize,
+  kMuons,  // Nearly every search has a veto on them.
+  kFollowers,
+  kPairs,
+  kFlags,
+  kOtherSizes,
+  kLongOfMuons,
+  kLongOfFlags,
+  kRarePairs,
+  kLongOfOtherSizes,
+};
+
+// What a column's lists claim, and their SkimRule::use.
+struct ListKind {
+  Claim of_short, of_long;
+  uint16_t use;
+};
+constexpr ListKind kOfMainSize{Claim::kMainSize, Claim::kMainSize, 200},
+    kOfMuons{Claim::kMuons, Claim::kLongOfMuons, 400}, kOfFlags{Claim::kFlags, Claim::kLongOfFlags, 100},
+    kOfOtherSize{Claim::kOtherSizes, Claim::kLongOfOtherSizes, 1};
+
+// For all skims. They may take 0.3 of the segment's bytes, and 24 more for each row.
 double room_in(const Table& segment) {
   size_t row_bytes = 4;  // Its number.
   for (const Column& column : segment.columns | std::views::drop(kFirstSelectionColumn))
     row_bytes += column.field.type == Type::kAddress ? 0 : width(column.field.type);
   const auto bytes = static_cast<double>(row_bytes);
   // Rows without positions are narrow, and their skims long.
-  return std::min(std::clamp(13 / bytes, 0.56, 0.75), 0.25 + 20 / bytes);
+  return std::min(std::clamp(15.5 / bytes, 0.68, 0.88), 0.3 + 24 / bytes);
 }
 
 // Of a skim of pairs, which is not charged until its rows are known.
@@ -50,7 +73,7 @@ struct Expected {
   bool is_beside_room = false;
 };
 
-// Proposes rules from a sample, each with a price. The cheapest get the room.
+// Proposes rules from a sample, in the order of their claims.
 class RuleChooser {
  public:
   RuleChooser(const Table& segment, SkimRules& rules)
@@ -60,37 +83,38 @@ class RuleChooser {
         rules_(rules) {}
 
   // Returns one for each rule.
-  std::vector<Expected> choose() {
+  std::vector<Expected> choose(bool with_bands) {
     rules_.edges = sample_.edges;
     if (ladders_.empty()) ladders_.emplace_back();
-    for (const auto& [place, ladder] : std::views::enumerate(ladders_)) {
-      const bool is_likely = place == 0 || ladder.is_eventful;
-      const double doubt = place == 0 ? 0.5 : is_likely ? 12 : 64;
-      add_lists(ladder, doubt, place == 0 ? SkimRule::kCalm : SkimRule::kAll);
-      if (!sample_.in_bursts.empty() && place == 0 && ladder.levels() > 1) {
-        SizeLadder in_bursts = ladder;
-        in_bursts.count_levels(sample_, sample_.in_bursts);
-        add_lists(in_bursts, doubt, SkimRule::kBursts);
-      }
-      if (is_likely && std::cmp_less(place, kRoomOfPairs.size()))
-        add_pairs(ladder, kRoomOfPairs[place], place == 0 ? kShortList : 4 * kLongestList);
-    }
-    const Box no_muon = ladders_[0].levels() > 1 ? unlike_muons(ladders_[0]) : Box();
-    for (const RareBits& flags : flags_) {
-      const size_t first = proposals_.size();
-      const bool marks_muons = std::ranges::contains(no_muon, flags.column, &ValueLimits::column);
-      add_lists(flags, marks_muons ? 1 : 1.5);
-      // Nearly every search has a veto on these. They come after the pairs, but before other flags.
-      for (Proposal& list : proposals_ | std::views::drop(first))
-        if (marks_muons)
-          list.price = kShortList + list.price * (list.share < kMostParents ? 0.125 : 1.5),
-          list.rule.use *= 2;
-    }
-    for (const RareBits& flags : flags_) add_unflagged_in_bursts(flags.column);
-    if (ladders_[0].levels() > 1) add_followers(ladders_[0], no_muon), add_unshaded(ladders_[0], no_muon);
-
-    std::ranges::stable_sort(proposals_, {}, &Proposal::price);
     const double room = room_in(sample_.segment);
+    const SizeLadder& main = ladders_[0];
+    const Box no_muon = main.levels() > 1 ? unlike_muons(main) : Box();
+    auto or_muons = [&](uint32_t column, ListKind kind) {
+      return std::ranges::contains(no_muon, column, &ValueLimits::column) ? kOfMuons : kind;
+    };
+    if (main.levels() > 1) {
+      const Bands bands = choose_bands(sample_, main, std::min(kMostInBands, room / 2));
+      add_bands(bands, with_bands);
+      add_lists(main, kOfMainSize, SkimRule::kCalm, with_bands ? bands.top_share : 1);
+      if (!sample_.in_bursts.empty()) {
+        SizeLadder in_bursts = main;
+        in_bursts.count_levels(sample_, sample_.in_bursts);
+        add_lists(in_bursts, kOfMainSize, SkimRule::kBursts);
+      }
+    }
+    add_pairs(main, kRoomOfPairs[0], Claim::kPairs);
+    if (ladders_.size() > 1 && ladders_[1].is_eventful)
+      add_pairs(ladders_[1], kRoomOfPairs[1], Claim::kRarePairs);
+    for (const SizeLadder& other : ladders_ | std::views::drop(1))
+      add_lists(other, or_muons(other.sizes[0].column, kOfOtherSize), SkimRule::kAll);
+    for (const RareBits& flags : flags_) {
+      add_lists(flags, or_muons(flags.column, kOfFlags));
+      add_unflagged_in_bursts(flags.column);
+    }
+    if (main.levels() > 1) add_followers(main, no_muon), add_unshaded(main, no_muon);
+
+    std::ranges::stable_sort(proposals_, {},
+                             [](const Proposal& each) { return std::pair(each.claim, each.share); });
     double listed = 0;
     std::vector<Expected> expected;
     for (Proposal& proposal : proposals_) {
@@ -107,7 +131,7 @@ class RuleChooser {
  private:
   using Boxes = std::vector<Box>;
   struct Proposal {
-    double price;
+    Claim claim;
     double share;  // Or 0, if that is not known.
     Boxes rows, prompts, delayed;
     SkimRule rule;
@@ -130,36 +154,44 @@ class RuleChooser {
     return set;
   }
 
-  // `share` is among the rows of `part`, and `last` is that of the column's last list. `doubt` multiplies its
-  // price.
-  void add_list(Boxes without, SkimRule::Part part, double share, double doubt, double& last) {
+  // Release 0.9.0 can read only one list of all their rows.
+  void add_bands(const Bands& bands, bool apart) {
+    SkimRule rule{.use = kOfMainSize.use, .part = SkimRule::kCalm};
+    if (!apart)
+      return void(proposals_.emplace_back(Claim::kBands, 0, Boxes{bands.below}, Boxes(), Boxes(), rule));
+    rule.span = SkimRule::kBand;
+    for (const Box& box : bands.boxes)
+      proposals_.emplace_back(Claim::kBands, 0, Boxes{bands.below}, Boxes(!box.empty(), box), Boxes(), rule);
+  }
+
+  // `share` is among the rows of `part`, and `last` is that of the column's last list.
+  void add_list(Boxes without, SkimRule::Part part, double share, ListKind kind, double& last) {
     const size_t sampled = std::array{&sample_.all, &sample_.calm, &sample_.in_bursts}[part]->size();
     const double of_all = static_cast<double>(sampled) / static_cast<double>(sample_.all.size());
     const double shortest =
         std::max(kShortestList, 64 / (of_all * static_cast<double>(sample_.segment.rows)));
     if (share > std::min(part == SkimRule::kBursts ? 1 : kLongestList, last * kListStep) || last < shortest)
       return;
-    proposals_.push_back(
-        {.price = (doubt > 1 ? kShortList : 0) + (share + shortest) * of_all * doubt,
-         .share = share * of_all,
-         .rows = std::move(without),
-         .rule = {.use = static_cast<uint16_t>(kUseOfList / std::max(doubt * doubt, 1.0)), .part = part}});
+    proposals_.push_back({.claim = share * of_all <= kMostParents ? kind.of_short : kind.of_long,
+                          .share = share * of_all,
+                          .rows = std::move(without),
+                          .rule = {.use = kind.use, .part = part}});
     last = share;
   }
 
-  void add_lists(const SizeLadder& ladder, double doubt, SkimRule::Part part) {
-    double last = 1, last_band = 1;
+  void add_lists(const SizeLadder& ladder, ListKind kind, SkimRule::Part part, double last = 1) {
+    double last_band = last;
     for (size_t level = 1; level < ladder.levels(); ++level) {
-      add_list(under(ladder, level), part, ladder.shares[level], doubt, last);
+      add_list(under(ladder, level), part, ladder.shares[level], kind, last);
       if (level < ladder.huge && ladder.band_shares[level] < ladder.shares[level] * kListStep)
-        add_list(under(ladder, level, /*or_huge=*/true), part, ladder.band_shares[level], doubt, last_band);
+        add_list(under(ladder, level, /*or_huge=*/true), part, ladder.band_shares[level], kind, last_band);
     }
   }
 
-  void add_lists(const RareBits& flags, double doubt) {
+  void add_lists(const RareBits& flags, ListKind kind) {
     double last = 1;
     for (const auto& [bits, share] : flags.steps | std::views::reverse)
-      add_list({{flags.usual_in(bits)}}, SkimRule::kAll, share, doubt, last);
+      add_list({{flags.usual_in(bits)}}, SkimRule::kAll, share, kind, last);
   }
 
   // A source or a sparking tube sets some flag in most of its burst, and most searches reject that flag.
@@ -180,7 +212,7 @@ class RuleChooser {
       const bool is_set = in_burst > usually;
       double last = 1;
       add_list({{{.ones = is_set ? bit : 0, .zeros = is_set ? 0 : bit, .column = column}}}, SkimRule::kBursts,
-               is_set ? 1 - in_burst : in_burst, 1, last);
+               is_set ? 1 - in_burst : in_burst, kOfMainSize, last);
     }
   }
 
@@ -194,7 +226,7 @@ class RuleChooser {
     return 8 * wild > huge;
   }
 
-  void add_pairs(const SizeLadder& ladder, double room, double price) {
+  void add_pairs(const SizeLadder& ladder, double room, Claim claim) {
     const bool are_wild = are_huge_wild(ladder);
     const size_t first = proposals_.size();
     const bool is_main = &ladder == &ladders_[0];
@@ -203,10 +235,10 @@ class RuleChooser {
     for (const PairSkim& skim :
          choose_pair_skims(sample_, ladder, captures, find_key(sample_, ladder), room, is_main)) {
       Proposal& own = proposals_.emplace_back(
-          price, 0, under(ladder, skim.around_level), under(ladder, skim.prompt_level),
+          claim, 0, under(ladder, skim.around_level), under(ladder, skim.prompt_level),
           under(ladder, skim.delayed_level, /*or_huge=*/!are_wild || skim.rule.reach == INFINITY), skim.rule,
           Expected{skim.share, skim.is_beside_room});
-      own.rule.use /= price > kShortList ? 4 : 1;
+      own.rule.use /= is_main ? 1 : 4;
       auto members_of = [](const Proposal& each) {
         return std::tie(each.prompts, each.delayed, each.rule.span, each.rule.reach, each.rule.key);
       };
@@ -217,7 +249,7 @@ class RuleChooser {
     if (proposals_.size() == first || ladder.nan_share > kFewNans) return;
     // A cut such as `not energy < 1` passes NaN, so the most useful one comes again with those rows.
     Proposal lenient = proposals_[first];
-    lenient.price = 2 * price, lenient.rule.nan_is_close = 1, lenient.rule.use /= 8;
+    lenient.claim = Claim::kRarePairs, lenient.rule.nan_is_close = 1, lenient.rule.use /= 8;
     for (Boxes* boxes : {&lenient.rows, &lenient.prompts, &lenient.delayed})
       for (ValueLimits& limits : *boxes | std::views::join) limits.has_nan = 0;
     if (ladder.nan_share > 0 || proposals_[first].rule.nan_is_close == 0)
@@ -269,7 +301,7 @@ class RuleChooser {
   void add_followers(const SizeLadder& ladder, const Box& others) {
     const SkimRule rule{.span = kFollowingSpan, .use = 200, .part = SkimRule::kCalm};
     for (const size_t level : {ladder.level_with(1.0 / 8), 0UZ})
-      proposals_.emplace_back(kShortList / 2, 0, under(ladder, level), Boxes{others}, under(ladder, level),
+      proposals_.emplace_back(Claim::kFollowers, 0, under(ladder, level), Boxes{others}, under(ladder, level),
                               rule);
   }
 
@@ -303,27 +335,32 @@ class RuleChooser {
 
 }  // namespace
 
-ChosenSkims choose_skims(const Table& segment, ThreadPool* helpers) {
+ChosenSkims choose_skims(const Table& segment, ThreadPool* helpers, bool with_bands) {
   ChosenSkims chosen{{.bounds = bounds_of(segment, helpers)}};
   if (segment.rows < kLeastSkimmedRows) return chosen;
-  const std::vector<Expected> expected = RuleChooser(segment, chosen.rules).choose();
+  const std::vector<Expected> expected = RuleChooser(segment, chosen.rules).choose(with_bands);
   std::vector<std::vector<uint32_t>> rows = rows_by_rules(segment, chosen.rules, helpers);
 
-  // Pairs were priced before their rows were known. With NaN one may be as long as a list, and serve far
-  // fewer.
-  std::vector<size_t> by_price(std::from_range, std::views::iota(0UZ, rows.size())), kept;
-  std::ranges::stable_partition(by_price, [&](size_t skim) {
+  // Pairs made their claims before their rows were known. With NaN one may be as long as a list, and serve
+  // far fewer.
+  std::vector<size_t> in_turn(std::from_range, std::views::iota(0UZ, rows.size())), kept;
+  std::ranges::stable_partition(in_turn, [&](size_t skim) {
     const SkimRule& rule = chosen.rules.all[skim];
-    return rule.is_list() || static_cast<double>(rows[skim].size()) / static_cast<double>(segment.rows) <
-                                 std::max({2 * kShortList, rule.use / 1000.0, 1.5 * expected[skim].share});
+    return !rule.is_of_pairs() || static_cast<double>(rows[skim].size()) / static_cast<double>(segment.rows) <
+                                      std::max({1.0 / 12, rule.use / 1000.0, 1.5 * expected[skim].share});
   });
   auto room = static_cast<size_t>(room_in(segment) * static_cast<double>(segment.rows));
-  for (const size_t skim : by_price)
-    if (expected[skim].is_beside_room &&
-        static_cast<double>(rows[skim].size()) < kLongestList * static_cast<double>(segment.rows))
+  for (const size_t skim : in_turn) {
+    const size_t count = rows[skim].size();
+    if (chosen.rules.all[skim].is_band()) {  // The others' promise depends on each that has rows.
+      if (count > 0) kept.push_back(skim), room -= std::min(room, count);
+    } else if (expected[skim].is_beside_room &&
+               static_cast<double>(count) < kLongestList * static_cast<double>(segment.rows)) {
       kept.push_back(skim);
-    else if (rows[skim].size() <= room)
-      kept.push_back(skim), room -= rows[skim].size();
+    } else if (count <= room) {
+      kept.push_back(skim), room -= count;
+    }
+  }
   std::ranges::stable_sort(kept, {}, [&](size_t skim) { return rows[skim].size(); });
   const std::vector<SkimRule> proposed = std::exchange(chosen.rules.all, {});
   for (const size_t skim : kept) {

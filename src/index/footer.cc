@@ -1,5 +1,6 @@
 #include "index/footer.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "index/column_name.h"
@@ -9,7 +10,8 @@ namespace corrow {
 namespace {
 
 constexpr uint32_t kMagic = 0x53575243;  // "CRWS"
-constexpr uint32_t kVersion = 5;
+// A segment has the later version only if it has bands, which release 0.9.0 would take for skims of pairs.
+constexpr uint32_t kVersionOfColumns = 5, kVersion = 6;
 constexpr size_t kTailBytes = 64 << 10;  // A segment of up to this size is read whole, with its contents.
 
 struct Trailer {
@@ -44,6 +46,7 @@ void parse_contents(WireReader& in, Footer& footer) {
   }
   footer.skims = SkimRules::parse(in.bytes(in.get<uint32_t>()), footer.schema);
   require_well_formed(footer.skims.all.size() + 1 == footer.layers.size(), "each skim has a rule");
+  require_well_formed(footer.layers.size() <= UINT16_MAX, "skims are few");
   require_well_formed(in.done(), "nothing follows the contents");
 }
 
@@ -107,7 +110,8 @@ Address append_footer(const Footer& footer, Bytes& object) {
   }
   const Bytes rules = footer.skims.encode();
   put<uint32_t>(contents, rules.size());
-  return append_footer(footer.schema, contents + rules, kVersion, object);
+  const bool has_bands = std::ranges::any_of(footer.skims.all, &SkimRule::is_band);
+  return append_footer(footer.schema, contents + rules, has_bands ? kVersion : kVersionOfColumns, object);
 }
 
 Footer read_footer(ByteSource& source, const SegmentInfo& segment) {
@@ -128,7 +132,7 @@ Footer read_footer(ByteSource& source, const SegmentInfo& segment) {
                 .address = segment.footer,
                 .tail = Bytes(in.bytes(bytes.size() - trailer.contents_length))};
   footer.schema = parse_schema(in);
-  if (trailer.version < kVersion)
+  if (trailer.version < kVersionOfColumns)
     parse_old_contents(in, trailer.version, segment, footer);
   else
     parse_contents(in, footer);

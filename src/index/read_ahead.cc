@@ -18,13 +18,15 @@ Depth depth_of(const Footer::Layer& skim, const SkimRule& rule, const Footer& fo
 // Those that most searches read of it. The rest come when one asks.
 std::set<size_t> usual_columns(const Footer& footer, const SkimRule& rule, Depth depth) {
   std::set<size_t> columns{kTimeColumn, kRowColumn};
-  auto add = [&](const ValueLimits& limits) { columns.insert({limits.column, limits.gate}); };
+  auto add = [&](const ValueLimits& limits) {
+    if (limits.column != ValueLimits::kRadius) columns.insert({limits.column, limits.gate});
+  };
   auto add_those_of = [&](const RowSet& set) {
     for (const uint16_t box : set.without)
       if (box != RowSet::kNoBox) std::ranges::for_each(footer.skims.boxes[box], add);
   };
   for (const RowSet& set : {rule.rows, rule.prompts, rule.delayed}) add_those_of(set);
-  if (rule.is_list() && rule.part != SkimRule::kBursts) return columns;
+  if (!rule.is_of_pairs() && rule.part != SkimRule::kBursts) return columns;
   for (const ValueLimits& limits : footer.skims.boxes | std::views::join)
     if ((limits.ones | limits.zeros) != 0) add(limits);  // Most cuts reject some flags.
   if (rule.key != SkimRule::kNoKey) columns.insert(rule.key);

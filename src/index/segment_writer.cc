@@ -128,12 +128,14 @@ Footer::Layer layer_of(std::span<const Nanos> times, std::span<const uint32_t> r
   return layer;
 }
 
-Address append_columns(const Table& table, std::span<const BlockBounds> blocks, bool is_bare, Bytes& object,
-                       ThreadPool* helpers) {
+enum class Derived : uint8_t { kNothing, kAllButBands, kAll };
+
+Address append_columns(const Table& table, std::span<const BlockBounds> blocks, Derived derived,
+                       Bytes& object, ThreadPool* helpers) {
   ChosenSkims skims;
   Bytes presences;
-  if (!is_bare) {
-    run_all(helpers, {[&] { skims = choose_skims(table, helpers); },
+  if (derived != Derived::kNothing) {
+    run_all(helpers, {[&] { skims = choose_skims(table, helpers, derived == Derived::kAll); },
                       [&] { presences = table.rows > kBlockRows ? encode_presences(table) : Bytes(); }});
   }
   Footer footer{.schema = table.schema(),
@@ -193,13 +195,19 @@ EncodedSegment encode_with(const Table& rows, Bytes room, uint8_t format, auto a
 // tests/faults/old_segments.cc takes its place in a program.
 [[gnu::weak]] EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers, Bytes room) {
   return encode_with(rows, std::move(room), kStoredFormat, [&](const auto& blocks, Bytes& object) {
-    return append_columns(rows, blocks, false, object, helpers);
+    return append_columns(rows, blocks, Derived::kAll, object, helpers);
   });
 }
 
 EncodedSegment encode_bare_segment(const Table& rows, ThreadPool* helpers, Bytes room) {
   return encode_with(rows, std::move(room), kStoredFormat, [&](const auto& blocks, Bytes& object) {
-    return append_columns(rows, blocks, true, object, helpers);
+    return append_columns(rows, blocks, Derived::kNothing, object, helpers);
+  });
+}
+
+EncodedSegment encode_segment_without_bands(const Table& rows, ThreadPool* helpers, Bytes room) {
+  return encode_with(rows, std::move(room), kColumnFormat, [&](const auto& blocks, Bytes& object) {
+    return append_columns(rows, blocks, Derived::kAllButBands, object, helpers);
   });
 }
 

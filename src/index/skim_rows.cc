@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <optional>
 #include <ranges>
 
 #include "base/parallel.h"
@@ -21,7 +22,7 @@ constexpr size_t kWordsInPiece = 256;  // Its columns stay in the processor's ca
 
 // A prompt with so many rows within a rule's span is taken to pair with them all, which bounds the work.
 constexpr size_t kCrowdedRows = 48;
-// A search's `distance` is rounded, but by far less.
+// A search's `distance` and `r` are rounded, but by far less.
 constexpr double kReachMargin = 1 + 1e-9;
 
 bool is_marked(const RowBits& marks, uint32_t row) {
@@ -67,7 +68,7 @@ class RuleFollower {
     for_each_index(helpers, pieces, [&](size_t piece) { mark_boxes(piece * kWordsInPiece); });
     if (rules.shadow.length > 0) mark_shadows();
     for (auto [pairs, rule] : std::views::zip(pairs_, rules.all))
-      if (!rule.is_list()) pairs = {RowBits(words_), RowBits(words_), RowBits(words_)};
+      if (rule.is_of_pairs()) pairs = {RowBits(words_), RowBits(words_), RowBits(words_)};
     for_each_index(helpers, pieces, [&](size_t piece) { mark_pairs(piece * kWordsInPiece); });
     for (auto [pairs, rule] : std::views::zip(pairs_, rules.all))
       if (rule.unshaded == SkimRule::kDelayed) unmark_idle_crowds(rule, pairs.crowded);
@@ -82,8 +83,9 @@ class RuleFollower {
       if (!rule.covers(stretch % 2 == 1))
         unmark(marks, stretch > 0 ? edges[stretch - 1].row : 0,
                stretch < edges.size() ? edges[stretch].row : segment_.rows);
+    if (rule.is_band()) keep_own_band(skim, marks);
     std::vector<uint32_t> rows;
-    if (rule.is_list()) {
+    if (!rule.is_of_pairs()) {
       rows.reserve(
           std::transform_reduce(marks.begin(), marks.end(), 0UZ, std::plus(), std::popcount<uint64_t>));
       for_marked(marks, [&](uint32_t row) { rows.push_back(row); });
@@ -119,6 +121,15 @@ class RuleFollower {
            (rule.unshaded == SkimRule::kDelayed ? unshaded_[word] : ~uint64_t{0});
   }
 
+  // A row goes to the first band whose box holds it.
+  void keep_own_band(size_t skim, RowBits& marks) const {
+    for (const SkimRule& band : std::span(rules_.all).first(skim + 1)) {
+      if (!band.is_band() || band.box() == RowSet::kNoBox) continue;
+      const uint64_t flip = &band == &rules_.all[skim] ? ~uint64_t{0} : 0;
+      for (auto [word, outside] : std::views::zip(marks, outside_[band.box()])) word &= outside ^ flip;
+    }
+  }
+
   void mark_shadows() {
     RowBits casting(words_);
     for (size_t word = 0; word < words_; ++word)
@@ -146,10 +157,29 @@ class RuleFollower {
     });
   }
 
+  // Of a piece's rows, each a little too small.
+  Column radii_of(size_t first_word) const {
+    const size_t first = first_word * kRowsInWord,
+                 count = std::min(kWordsInPiece * kRowsInWord, segment_.rows - first);
+    Column radii{{"r", Type::kFloat64}, Bytes(count * sizeof(double), '\0')};
+    const std::span values = radii.values<double>();
+    for (const Positions positions(segment_); const Column* axis : positions.axes()) {
+      const std::vector<double> along = piece_of<double>(*axis, first_word);
+      for (size_t at = 0; at < count; ++at) values[at] += along[at] * along[at];
+    }
+    for (double& value : values) value = std::sqrt(value) * (1 / kReachMargin);
+    return radii;
+  }
+
   void mark_boxes(size_t first) {
+    std::optional<Column> radii;
     for (auto [box, marks] : std::views::zip(rules_.boxes, outside_))
       for (const ValueLimits& limits : box) {
         const std::span own = std::span(marks).subspan(first, std::min(kWordsInPiece, words_ - first));
+        if (limits.column == ValueLimits::kRadius) {
+          kernels_.mark_outside(radii ? *radii : radii.emplace(radii_of(first)), 0, limits, own);
+          continue;
+        }
         const Column& column = segment_.columns[limits.column];
         if (limits.gate == 0) {
           kernels_.mark_outside(column, first * kRowsInWord, limits, own);
@@ -209,7 +239,7 @@ class RuleFollower {
                                         rule.nan_is_close != 0);
       };
       for (auto [rule, pairs] : std::views::zip(rules_.all, pairs_)) {
-        uint64_t open = rule.is_list() ? 0 : prompts_in(rule, word);
+        uint64_t open = rule.is_of_pairs() ? prompts_in(rule, word) : 0;
         if (open == 0) continue;
         auto within = [&, &own = *std::ranges::find(by_span, rule.span, &Within::span)](size_t lag) {
           if (is_new(own.known_lags, lag)) own.by_lag[lag] = kernels_.rise_at_most(&times[at], lag, own.span);

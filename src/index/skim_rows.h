@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/threads.h"
 #include "index/skim_rules.h"
@@ -11,7 +12,7 @@ namespace corrow {
 std::vector<ValueLimits> bounds_of(const Table& segment, ThreadPool* helpers);
 
 // For each of `rules.all`, the rows that it promises and perhaps a few more, ascending. Answers depend on
-// this and on bounds_of(), and on nothing else that makes skims.
+// this and on bounds_of(), and on nothing else that makes skims. The last band must have no box.
 std::vector<std::vector<uint32_t>> rows_by_rules(const Table& segment, const SkimRules& rules,
                                                  ThreadPool* helpers);
 
@@ -23,6 +24,9 @@ class Positions {
   bool exist() const { return axes_[0] != nullptr; }
   const std::array<const Column*, 3>& axes() const { return axes_; }
   bool has_column(const Column& column) const { return std::ranges::contains(axes_, &column); }
+  double radius(uint32_t row) const {
+    return std::hypot(at(*axes_[0], row), at(*axes_[1], row), at(*axes_[2], row));
+  }
   double squared_distance(uint32_t row, uint32_t other) const {
     double sum = 0;
     for (const Column* axis : axes_) {

@@ -48,14 +48,20 @@ SkimRules SkimRules::parse(std::string_view stored, const Schema& schema) {
                       "each column has bounds");
   for (const Box& box : rules.boxes)
     for (const ValueLimits& limits : box)
-      require_well_formed(limits.column < schema.size() && limits.gate < schema.size(),
+      require_well_formed((limits.column < schema.size() || limits.column == ValueLimits::kRadius) &&
+                              limits.gate < schema.size(),
                           "a box limits columns that exist");
+  const auto band = std::ranges::find_if(rules.all, &SkimRule::is_band);
   for (const SkimRule& rule : rules.all) {
+    require_well_formed(rule.span >= SkimRule::kBand, "a skim's kind is known");
+    require_well_formed(!rule.is_band() || (rule.rows == band->rows && rule.part == band->part),
+                        "bands share out one set of rows");
     require_well_formed(rule.key == SkimRule::kNoKey || rule.key < schema.size(), "a key is a column");
     require_well_formed(rule.part <= SkimRule::kBursts, "a rule is for calm rows, bursts or both");
-    require_well_formed(rule.unshaded == SkimRule::kNeither || (rule.unshaded <= SkimRule::kDelayed &&
-                                                                !rule.is_list() && rules.shadow.length > 0),
-                        "a rule asks for shadows that exist");
+    require_well_formed(
+        rule.unshaded == SkimRule::kNeither ||
+            (rule.unshaded <= SkimRule::kDelayed && rule.is_of_pairs() && rules.shadow.length > 0),
+        "a rule asks for shadows that exist");
     for (const RowSet& set : {rule.rows, rule.prompts, rule.delayed})
       for (const uint16_t box : set.without)
         require_well_formed(box == RowSet::kNoBox || box < rules.boxes.size(),

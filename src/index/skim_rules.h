@@ -12,6 +12,9 @@ namespace corrow {
 
 // Some values of one column.
 struct ValueLimits {
+  // In place of a column: `r`, from the columns x, y and z. Only a band's box has it, and only with a `low`.
+  static constexpr uint32_t kRadius = UINT32_MAX - 1;
+
   // Both are included. An integer is held against them as the nearest float64.
   double low = -std::numeric_limits<double>::infinity();
   double high = std::numeric_limits<double>::infinity();
@@ -45,14 +48,17 @@ struct RowSet {
 // A pair is an event in `prompts`, and a later one in `delayed` that follows within `span`, lies within
 // `reach` and has an equal `key`. If either lies in another segment, only `span` matters.
 // With `unshaded`, that member also lies in no shadow, and the prompt casts none: see SkimRules::Shadow.
+//
+// A segment's bands have the same `rows` and `part`. Each of those rows lies in one band, whose box() holds
+// it.
 struct SkimRule {
   static constexpr uint32_t kNoKey = UINT32_MAX;
-  static constexpr Nanos kNone = -1;
+  static constexpr Nanos kNone = -1, kBand = -2;
   // Of the segment's stretches. It promises nothing in the others.
   enum Part : uint16_t { kAll, kCalm, kBursts };
   enum Member : uint16_t { kNeither, kPrompt, kDelayed };
 
-  Nanos span = kNone;  // In a list.
+  Nanos span = kNone;  // In a list; and kBand in a band.
   Nanos around = 0;
   double reach = std::numeric_limits<double>::infinity();
   uint32_t key = kNoKey;
@@ -65,6 +71,9 @@ struct SkimRule {
   Member unshaded = kNeither;
 
   bool is_list() const { return span == kNone; }
+  bool is_band() const { return span == kBand; }
+  bool is_of_pairs() const { return span >= 0; }
+  uint16_t box() const { return prompts.without[0]; }  // Of a band. With kNoBox it may have any of `rows`.
   bool covers(bool burst) const { return part != (burst ? kCalm : kBursts); }
 };
 

@@ -14,7 +14,8 @@ namespace corrow {
 inline constexpr size_t kLeastSkimmedRows = 2048;
 
 // Stored formats of segments. Each of the first two stands for the earlier ones too.
-inline constexpr uint8_t kBandedFormat = 3, kSketchedFormat = 5, kSkimmedFormat = 6, kStoredFormat = 7;
+inline constexpr uint8_t kBandedFormat = 3, kSketchedFormat = 5, kSkimmedFormat = 6, kColumnFormat = 7,
+                         kStoredFormat = 8;
 
 // What the catalog records about a stored segment: at least one row of one run version, in event order.
 struct SegmentInfo {

@@ -174,14 +174,14 @@ class Taking {
     const auto gap = static_cast<uint64_t>(to.column->witnessed);
     if (gap == 0 || !reader_.uses_skims || !reader_.plan().request.skims) return;
     const std::shared_ptr<const Footer> footer = reader_.footer(segment_);
-    const uint32_t most = footer->layers[reader_.layers(segment_, role_of(*to.column)).in(0)].entries / 2;
+    const uint64_t most = entries_in(reader_.layers(segment_, role_of(*to.column)).in(0), *footer) / 2;
     const uint64_t gaps = time_between(segment_.stored.first_time, segment_.stored.last_time) / gap;
     auto is_dense = [&](const Presence& each) {
       return each.count / kLeastInGap > gaps && each.longest < gap;
     };
     for (uint32_t layer = 1; layer < footer->layers.size() && footer->layers[layer].entries < most; ++layer) {
       const SkimRule& rule = footer->skims.all[layer - 1];
-      if (!rule.is_list() || rule.part != SkimRule::kCalm ||
+      if (rule.is_of_pairs() || rule.part != SkimRule::kCalm ||
           footer->layers[layer].entries / kLeastInGap <= gaps)
         continue;
       scan({&to, 1}, layer);

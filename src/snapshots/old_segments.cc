@@ -1,5 +1,7 @@
 #include "snapshots/old_segments.h"
 
+#include "membership/upgrade.h"
+
 namespace corrow::dataset {
 
 OldSegments::OldSegments(Catalog& catalog, Duration lag)
@@ -34,9 +36,11 @@ uint64_t OldSegments::converted() {
 void OldSegments::visit(const CatalogView& view, std::string_view prefix,
                         const std::function<void(const Entry&)>& each) const {
   const bool any_lost = has_write_offs(view);
+  const uint8_t written = may_use(view, kLevel9) ? kStoredFormat : kColumnFormat;
   std::lock_guard lock(mutex_);
   for (auto at = entries_.lower_bound(prefix); at != entries_.end() && at->first.starts_with(prefix); ++at) {
-    if (!any_lost || !is_written_off(view, object_of(at->second.stored))) each(at->second);
+    const SegmentInfo& stored = at->second.stored;
+    if (stored.format < written && (!any_lost || !is_written_off(view, object_of(stored)))) each(at->second);
   }
 }
 

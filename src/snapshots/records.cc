@@ -90,7 +90,7 @@ pb::Segment to_record(const SegmentInfo& segment, uint64_t first_row) {
   record.set_min_event(segment.min_event);
   record.set_max_event(segment.max_event);
   record.set_footer(&segment.footer, sizeof(Address));
-  if (segment.format >= kStoredFormat) {
+  if (segment.format >= kColumnFormat) {
     record.set_format(segment.format);
   } else {
     record.set_sketched(segment.format >= kSketchedFormat);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "membership/upgrade.h"
 #include "snapshots/events.h"
 #include "snapshots/write_limits.h"
 
@@ -72,12 +73,16 @@ size_t full_segment_rows(const Context& context, const Schema& schema) {
 
 std::vector<EncodedSegment> encode_segments(const Context& context, Table& events, size_t segment_rows,
                                             ThreadPool* helpers, Bytes room, Encoder* encoder) {
-  const std::function<Encoder> chosen = encoder ? encoder : context.options.encode;
+  const bool is_upgraded = may_use(context.catalog.view(), kLevel9);
+  const std::function<Encoder> chosen = encoder       ? encoder
+                                        : is_upgraded ? context.options.encode
+                                                      : encode_segment_without_bands;
   std::vector<EncodedSegment> segments;
   const auto encode = [&](Table& rows) {
     if (rows.columns.back().field.name != kAddress) rows.columns.push_back({bare_schema().back()});
     segments.push_back(
         chosen(rows, rows.rows > kRowsWorthSharing ? helpers : nullptr, std::exchange(room, {})));
+    if (!is_upgraded) segments.back().info.format = kColumnFormat;  // A friend's part is the same in both.
   };
   if (events.rows <= segment_rows) {
     encode(events);

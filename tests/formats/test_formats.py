@@ -134,7 +134,7 @@ def test_it_reaches_this_release_and_its_segments_are_converted(archive, tmp_pat
         db.action("finalise", release=corrow.__version__)
         assert db.status()["upgrade"]["finalised"] == corrow.__version__
         eventually(lambda: db.status()["upgrade"]["to_convert"] == {"segments": 0, "rows": 0})
-        assert (total(db, "rows_converted") > 0) == (stored.format < 7)
+        assert (total(db, "rows_converted") > 0) == (stored.format < 8)
 
         for dataset in stored.contents["datasets"]:
             for snapshot, _, events in stored.snapshots(dataset):

@@ -50,7 +50,9 @@ class Explain : public Output {
         for (size_t role = 0; first < end && role < plan_.roles.size(); ++role) {
           const RoleLayers chosen = reader.layers(segment, role);
           const uint64_t own = key(role, reading_of(chosen, stretch, index->skims));
-          const uint64_t rows = chosen.has_events ? share_of(*index, chosen.in(stretch), first, end) : 0;
+          uint64_t rows = 0;
+          for (const uint16_t layer : chosen.in(stretch))
+            rows += chosen.has_events ? share_of(*index, layer, first, end) : 0;
           page.count(own, rows);
           page.count(own + kEntries, end - first);
           page.count(key(role, kList) + kPassing, rows);
@@ -80,8 +82,9 @@ class Explain : public Output {
   Reading reading_of(const RoleLayers& chosen, size_t stretch, const SkimRules& rules) const {
     if (!plan_.request.skims) return kSkimsOff;
     if (!chosen.has_events) return kList;
-    if (chosen.in(stretch) == 0) return rules.all.empty() ? kNoSkims : kUnserved;
-    return rules.all[chosen.in(stretch)-1].is_list() ? kList : kPairSkim;
+    const size_t layer = chosen.in(stretch).front();
+    if (layer == 0) return rules.all.empty() ? kNoSkims : kUnserved;
+    return rules.all[layer - 1].is_of_pairs() ? kPairSkim : kList;
   }
 
   Json describe(size_t role, const Tally& total) const {

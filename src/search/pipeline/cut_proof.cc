@@ -2,16 +2,19 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "expr/function_ranges.h"
 #include "index/joined.h"
 #include "search/pipeline/plan.h"
+#include "search/spec/cut_parts.h"
 #include "search/spec/implication.h"
 
 namespace corrow {
 namespace {
 
 constexpr int kMostBitsByCases = 3;
+const expr::Input kOwnRadius{expr::Source::kR};
 
 // Those of the whole numbers that it has written out.
 uint64_t bits_named_in(const expr::Node& node) {
@@ -59,6 +62,22 @@ std::vector<expr::Expression> with_lengths_limited(std::vector<expr::Expression>
   return conjuncts;
 }
 
+// The limit on `r` that follows from those on `rho` and `z`.
+std::optional<expr::Expression> sphere_around_cylinder(const expr::Expression& cut) {
+  if (!cut.reads(expr::Source::kRho)) return std::nullopt;
+  double square = 0;
+  for (const expr::Input& input : {expr::Input{expr::Source::kRho}, expr::Input::column("z")}) {
+    const expr::ValueSet values = implied(cut, input);
+    const auto [low, high] = values.hull();
+    square += values.nan ? INFINITY : std::pow(input.name.empty() ? high : std::max(-low, high), 2);
+  }
+  if (!(square < INFINITY)) return std::nullopt;
+  constexpr double kRounding = 1e-9;
+  const auto radius = expr::Number::of(std::sqrt(square) * (1 + kRounding) + kRounding);
+  return expr::Expression::of(expr::Op::kLessEqual,
+                              {expression_of(kOwnRadius), expr::Expression::of(radius)});
+}
+
 }  // namespace
 
 KnownColumns::KnownColumns(const Plan& plan, std::span<const uint32_t> wanted, const Footer& segment,
@@ -75,11 +94,14 @@ KnownColumns::KnownColumns(const Plan& plan, std::span<const uint32_t> wanted, c
     if (own < schema_.size() && keeps_values(field.type, schema_[own].type, rules_.bounds[own]))
       stored_[column] = own;
   }
+  if (plan.position_columns &&
+      std::ranges::all_of(*plan.position_columns, [&](size_t axis) { return stored_[axis] != kUnknown; }))
+    radius_ = kRadius;
 }
 
 expr::Estimate KnownColumns::within(uint32_t stored_column, const Box& box) const {
   if (stored_column == kRunColumn) return {{run_, run_}, false};
-  ValueLimits all = rules_.bounds[stored_column];
+  ValueLimits all = stored_column == kRadius ? ValueLimits{.low = 0} : rules_.bounds[stored_column];
   for (const ValueLimits& limits : box) {
     if (limits.column != stored_column || limits.gate != 0) continue;
     all.low = std::max(all.low, limits.low), all.high = std::min(all.high, limits.high);
@@ -98,13 +120,17 @@ expr::Estimate KnownColumns::within(uint32_t stored_column, const Box& box) cons
 }
 
 CutProof::CutProof(const expr::Expression& cut, const Plan& plan, std::vector<uint32_t>& wanted) {
-  for (expr::Expression& part : with_lengths_limited(cut.conjuncts())) {
+  std::vector<expr::Expression> parts = with_lengths_limited(cut.conjuncts());
+  if (const auto sphere = sphere_around_cylinder(cut)) parts.push_back(*sphere);
+  for (expr::Expression& part : parts) {
     Conjunct& conjunct = conjuncts_.emplace_back(expr::Estimator(part), part);
     for (const expr::Input& input : conjunct.estimator.inputs()) {
       const size_t column =
           std::ranges::find(plan.schema(), input.name, &Field::name) - plan.schema().begin();
       const bool is_column = input.source == expr::Source::kColumn && column < plan.schema().size();
-      conjunct.columns.push_back(is_column ? column : KnownColumns::kUnknown);
+      conjunct.columns.push_back(is_column             ? column
+                                 : input == kOwnRadius ? KnownColumns::kRadius
+                                                       : KnownColumns::kUnknown);
       if (is_column && !std::ranges::contains(wanted, column)) wanted.push_back(column);
     }
   }

@@ -17,12 +17,16 @@ struct Plan;
 class KnownColumns {
  public:
   static constexpr uint32_t kUnknown = UINT32_MAX;
+  static constexpr uint32_t kRadius = ValueLimits::kRadius;  // `r` has this number in the plan too.
 
   // `wanted` are columns of the plan.
   KnownColumns(const Plan& plan, std::span<const uint32_t> wanted, const Footer& segment, uint32_t run);
 
   // Its number in the segment, or kUnknown.
-  uint32_t stored(uint32_t column) const { return column == kUnknown ? kUnknown : stored_[column]; }
+  uint32_t stored(uint32_t column) const {
+    return column == kRadius ? radius_ : column == kUnknown ? kUnknown : stored_[column];
+  }
+  bool has_positions() const { return radius_ != kUnknown; }
   // Holds its value in each row of the box. The column is known.
   expr::Estimate within(uint32_t stored_column, const Box& box) const;
 
@@ -30,6 +34,7 @@ class KnownColumns {
   const Schema& schema_;
   const SkimRules& rules_;
   double run_;
+  uint32_t radius_ = kUnknown;
   absl::InlinedVector<uint32_t, 32> stored_;
 };
 

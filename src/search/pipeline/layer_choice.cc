@@ -18,6 +18,9 @@
 //    if the search drops them all: by a veto or a class that sees every row which casts one, for that long.
 //    Parts of such a pair may be there, and be judged wrongly by other roles. So that role itself takes no
 //    such skim.
+// 7. Each row of the bands' set lies in a band whose box holds it. So if a role lies in that set, its events
+//    are in the bands throughout whose boxes its cut does not fail.
+// 8. Each event that passes an `or` passes one of its sides. So lists or bands for each side have them all.
 #include "search/pipeline/layer_choice.h"
 
 #include <algorithm>
@@ -34,12 +37,23 @@ constexpr Nanos kAnywhere = std::numeric_limits<Nanos>::max();
 constexpr uint64_t kHandyRatio = 4;
 constexpr uint64_t kBurstToHandy = 12;
 constexpr uint64_t kHardlyLonger = 4;  // By a quarter.
+constexpr size_t kMostSides = 8;       // Of all a role's `or`s.
 
 bool is_by_size(const SkimRule& list, const SkimRules& rules) {
   const uint16_t box = list.rows.without[0];
   return box != RowSet::kNoBox && std::ranges::all_of(rules.boxes[box], [](const ValueLimits& limits) {
            return limits.high < INFINITY;
          });
+}
+
+// The sides of an `or`, or of `not (a and b)`; else just the test.
+void add_sides(const expr::Expression& test, bool holds, std::vector<expr::Expression>& sides) {
+  const expr::Node& node = test.root();
+  const bool is_not = node.op == expr::Op::kNot;
+  if (!is_not && node.op != (holds ? expr::Op::kOr : expr::Op::kAnd))
+    return sides.push_back(holds ? test : test.negated());
+  for (const expr::NodePtr& operand : node.operands)
+    add_sides(expr::Expression(operand), holds != is_not, sides);
 }
 
 // The column in which a test asks the members to be equal, if it does just that.
@@ -60,11 +74,17 @@ std::optional<size_t> equal_column(const expr::Node& whole, const Schema& schema
 
 }  // namespace
 
+uint64_t entries_in(const LayerSet& layers, const Footer& segment) {
+  uint64_t entries = 0;
+  for (const uint16_t layer : layers) entries += segment.layers[layer].entries;
+  return entries;
+}
+
 struct LayerChooser::Demands {
   struct OfRole {
-    CutProof cut;
-    Nanos around = kAnywhere;           // How far from a pair its events may bear on that.
-    std::vector<const Look*> partners;  // Of the classes that it demands.
+    Nanos around = kAnywhere;                    // How far from a pair its events may bear on that.
+    std::vector<const Look*> partners;           // Of the classes that it demands.
+    std::vector<std::pair<size_t, size_t>> ors;  // Where the sides of each begin and end in `cuts`.
   };
 
   // Any event of the role drops each pair whose `member` follows it within `length`, unless it is the prompt.
@@ -76,11 +96,14 @@ struct LayerChooser::Demands {
 
   explicit Demands(const Plan& plan) {
     for (const EventRole& role : plan.roles) {
-      OfRole& own = roles.emplace_back(CutProof(role.cut, plan, columns));
+      const CutProof& cut = cuts.emplace_back(role.cut, plan, columns);
+      OfRole& own = roles.emplace_back();
       for (const ClassPlan& each : plan.classes)
-        if (!own.cut.may_pass_with(expr::Source::kClass, each.name, {{0, 0}, false}, nullptr))
+        if (!cut.may_pass_with(expr::Source::kClass, each.name, {{0, 0}, false}, nullptr))
           own.partners.push_back(&each.look);
     }
+    for (const auto [own, role] : std::views::zip(roles, plan.roles)) note_ors(role.cut, plan, own);
+    if (plan.position_columns) columns.append_range(*plan.position_columns);
     const SearchSpec& search = plan.search();
     if (!search.window || search.shifts || plan.request.output == SearchOutput::kLiveTime) return;
     note_distances_from_pairs(plan);
@@ -92,7 +115,20 @@ struct LayerChooser::Demands {
     where.emplace(asked, plan, columns);
     for (const expr::Expression& test : asked.conjuncts())
       if (const auto column = equal_column(test.root(), plan.schema())) keys.push_back(*column);
-    if (plan.position_columns) columns.append_range(*plan.position_columns);
+  }
+
+  // Sides that read the same inputs mostly lie in the same list.
+  void note_ors(const expr::Expression& cut, const Plan& plan, OfRole& role) {
+    const size_t most = cuts.size() + kMostSides;
+    for (const expr::Expression& test : cut.conjuncts()) {
+      std::vector<expr::Expression> sides;
+      add_sides(test, true, sides);
+      auto differs = [&](const expr::Expression& side) { return side.inputs() != sides[0].inputs(); };
+      if (sides.size() < 2 || cuts.size() + sides.size() > most || std::ranges::none_of(sides, differs))
+        continue;
+      role.ors.emplace_back(cuts.size(), cuts.size() + sides.size());
+      for (const expr::Expression& side : sides) cuts.emplace_back(side, plan, columns);
+    }
   }
 
   void note_distances_from_pairs(const Plan& plan) {
@@ -121,11 +157,12 @@ struct LayerChooser::Demands {
     for (const auto [spec, each] : std::views::zip(plan.search().classes, plan.classes))
       for (const size_t role : {Plan::kPromptRole, Plan::kDelayedRole})
         if (spec.events.passes_everything() &&
-            !roles[role].cut.may_pass_with(expr::Source::kClass, each.name, {{1, 1}, false}, nullptr))
+            !cuts[role].may_pass_with(expr::Source::kClass, each.name, {{1, 1}, false}, nullptr))
           note(each.look, role == Plan::kPromptRole ? SkimRule::kPrompt : SkimRule::kDelayed);
   }
 
   std::vector<uint32_t> columns;  // Of the plan, that any proof reads.
+  std::vector<CutProof> cuts;     // Each role's, and then the sides of their `or`s.
   std::vector<OfRole> roles;
   std::optional<CutProof> where;  // If skims of pairs may serve.
   std::vector<uint32_t> keys;
@@ -138,21 +175,73 @@ class LayerChooser::Prover {
   Prover(const Plan& plan, const Demands& demands, const SegmentIndex& index, uint32_t run)
       : plan_(plan),
         demands_(demands),
+        index_(index),
         rules_(index.skims),
         known_(plan, demands.columns, index, run),
-        avoids_(demands.roles.size() * rules_.boxes.size()),
+        avoids_(demands.cuts.size() * rules_.boxes.size()),
         has_pairs_(rules_.all.size()) {
     for (const Demands::DeadTime& dead : demands.dead_times)
       if (rules_.shadow.length > 0 && dead.length >= rules_.shadow.length &&
-          demands.roles[dead.role].cut.passes_throughout(rules_.boxes[rules_.shadow.box], known_))
+          demands.cuts[dead.role].passes_throughout(rules_.boxes[rules_.shadow.box], known_))
         covering_.push_back(dead);
   }
 
-  bool has_events(size_t role) const { return demands_.roles[role].cut.may_pass(known_); }
+  bool has_events(size_t cut) const { return demands_.cuts[cut].may_pass(known_); }
 
+  // The fewest entries that are proved to have the role's events, in bursts or else in calm stretches. Empty
+  // if it has none there.
+  LayerSet layers_of(size_t role, bool burst) {
+    LayerSet best = by_one_cut(role, burst);
+    for (const auto [first, end] : demands_.roles[role].ors) {
+      LayerSet all;
+      for (size_t side = first; side < end && entries_in(all, index_) < entries_in(best, index_); ++side)
+        for (const uint16_t layer : has_events(side) ? by_one_cut(side, burst) : LayerSet())
+          if (!std::ranges::contains(all, layer)) all.push_back(layer);
+      if (entries_in(all, index_) < entries_in(best, index_)) best = std::move(all);
+    }
+    std::ranges::sort(best);
+    return best;
+  }
+
+ private:
+  LayerSet by_one_cut(size_t cut, bool burst) {
+    const std::vector<SkimRule>& rules = rules_.all;
+    auto entries = [&](size_t layer) -> uint64_t { return index_.layers[layer].entries; };
+    size_t layer = 0;
+    for (size_t skim = 0; skim < rules.size() && layer == 0; ++skim)
+      if (rules[skim].covers(burst) && serves(skim, cut)) layer = skim + 1;
+    if (const auto bands = bands_of(cut, burst, entries(layer))) return *bands;
+    // The writer could not tell which of two such skims is the shorter, and only its favourite is read ahead.
+    for (size_t skim = layer, most = entries(layer) + entries(layer) / kHardlyLonger;
+         layer > 0 && skim < rules.size() && entries(skim + 1) <= most; ++skim)
+      if (rules[skim].is_of_pairs() && rules[skim].use > 2 * rules[layer - 1].use &&
+          rules[skim].covers(burst) && serves(skim, cut))
+        layer = skim + 1;
+    return {static_cast<uint16_t>(layer)};
+  }
+
+  // Nullopt unless bands have the cut's events in fewer than so many entries.
+  std::optional<LayerSet> bands_of(size_t cut, bool burst, uint64_t entries) {
+    const auto first = std::ranges::find_if(rules_.all, &SkimRule::is_band);
+    size_t layer = first - rules_.all.begin() + 1;
+    if (first == rules_.all.end() || !first->covers(burst) || index_.layers[layer].entries >= entries ||
+        !lies_in(cut, first->rows))
+      return std::nullopt;
+    LayerSet bands;
+    for (; layer < index_.layers.size(); ++layer) {
+      const SkimRule& rule = rules_.all[layer - 1];
+      if (!rule.is_band() || (rule.box() != RowSet::kNoBox && avoids(cut, rule.box()))) continue;
+      bands.push_back(layer);
+      if (entries_in(bands, index_) >= entries) return std::nullopt;
+    }
+    return bands;
+  }
+
+  // By itself. Only a list serves the side of an `or`.
   bool serves(size_t skim, size_t role) {
     const SkimRule& rule = rules_.all[skim];
     if (rule.is_list()) return lies_in(role, rule.rows);
+    if (rule.is_band() || role >= demands_.roles.size()) return false;
     if (rule.unshaded != SkimRule::kNeither && !may_lack_shaded(rule.unshaded, role)) return false;
     const Demands::OfRole& own = demands_.roles[role];
     auto has_class = [&](const Look* look) { return has_class_pairs(rule, role, *look); };
@@ -161,14 +250,15 @@ class LayerChooser::Prover {
            lies_in(role, rule.rows);
   }
 
- private:
-  bool lies_in(size_t role, const RowSet& set) {
-    return std::ranges::all_of(set.without, [&](uint16_t box) {
-      if (box == RowSet::kNoBox) return true;
-      std::optional<bool>& avoids = avoids_[role * rules_.boxes.size() + box];
-      if (!avoids) avoids = !demands_.roles[role].cut.may_pass_in(rules_.boxes[box], known_);
-      return *avoids;
-    });
+  bool avoids(size_t cut, uint16_t box) {
+    std::optional<bool>& known = avoids_[cut * rules_.boxes.size() + box];
+    if (!known) known = !demands_.cuts[cut].may_pass_in(rules_.boxes[box], known_);
+    return *known;
+  }
+
+  bool lies_in(size_t cut, const RowSet& set) {
+    return std::ranges::all_of(set.without,
+                               [&](uint16_t box) { return box == RowSet::kNoBox || avoids(cut, box); });
   }
 
   bool may_lack_shaded(SkimRule::Member member, size_t role) {
@@ -194,8 +284,7 @@ class LayerChooser::Prover {
 
   bool demands_reach(const SkimRule& rule) const {
     if (rule.reach == INFINITY) return true;
-    auto is_known = [&](size_t axis) { return known_.stored(axis) != KnownColumns::kUnknown; };
-    return plan_.position_columns && std::ranges::all_of(*plan_.position_columns, is_known) &&
+    return known_.has_positions() &&
            !demands_.where->may_pass_with(
                expr::Source::kDistance, "",
                {{std::nextafter(rule.reach, INFINITY), INFINITY}, !rule.nan_is_close}, &known_);
@@ -213,9 +302,10 @@ class LayerChooser::Prover {
 
   const Plan& plan_;
   const Demands& demands_;
+  const SegmentIndex& index_;
   const SkimRules& rules_;
   const KnownColumns known_;
-  std::vector<std::optional<bool>> avoids_;     // By role, then box.
+  std::vector<std::optional<bool>> avoids_;     // By cut, then box.
   std::vector<std::optional<bool>> has_pairs_;  // By skim.
   std::vector<Demands::DeadTime> covering_;     // Those that last through every shadow.
 };
@@ -234,32 +324,25 @@ std::vector<RoleLayers> LayerChooser::choose(const SegmentIndex& index, uint32_t
   if (!demands_ || index.skims.bounds.empty()) return chosen;
   Prover prover(plan_, *demands_, index, run);
   const std::vector<SkimRule>& rules = index.skims.all;
-  auto entries = [&](uint32_t layer) -> uint64_t { return index.layers[layer].entries; };
+  auto entries = [&](const LayerSet& layers) { return entries_in(layers, index); };
   // In a burst even the larger events are so many that they veto most of it.
-  uint32_t for_bursts = 0, for_members = 0;
+  LayerSet for_bursts{0}, for_members{0};
   for (size_t skim = 0; skim < rules.size(); ++skim)
     if (rules[skim].part == SkimRule::kBursts && is_by_size(rules[skim], index.skims) &&
-        entries(skim + 1) * kBurstToHandy <= index.skims.rows_in_bursts(index.rows))
-      for_bursts = skim + 1;
+        index.layers[skim + 1].entries * kBurstToHandy <= index.skims.rows_in_bursts(index.rows))
+      for_bursts[0] = skim + 1;
   for (size_t role = 0; role < chosen.size(); ++role) {
     RoleLayers& own = chosen[role];
     own.has_events = prover.has_events(role);
     for (const bool burst : {false, true}) {
       if (!own.has_events || (burst && index.skims.edges.empty())) break;
-      auto& [layer, at_hand] = own.choices[burst];
-      for (size_t skim = 0; skim < rules.size() && layer == 0; ++skim)
-        if (rules[skim].covers(burst) && prover.serves(skim, role)) layer = skim + 1;
-      // The writer could not tell which of two such skims is the shorter, and only its favourite is read
-      // ahead.
-      for (size_t skim = layer, most = entries(layer) + entries(layer) / kHardlyLonger;
-           layer > 0 && skim < rules.size() && entries(skim + 1) <= most; ++skim)
-        if (!rules[skim].is_list() && rules[skim].use > 2 * rules[layer - 1].use &&
-            rules[skim].covers(burst) && prover.serves(skim, role))
-          layer = skim + 1;
-      if (!burst && plan_.is_member(role) && (role == 0 || entries(layer) > entries(for_members)))
-        for_members = layer;
-      const uint32_t other = burst ? for_bursts : for_members;
-      at_hand = entries(layer) > kHandyRatio * entries(other) ? other : layer;
+      auto& [layers, at_hand] = own.choices[burst];
+      layers = prover.layers_of(role, burst);
+      if (layers.empty()) layers.push_back(rules.empty() ? 0 : 1);  // The shortest.
+      if (!burst && plan_.is_member(role) && (role == 0 || entries(layers) > entries(for_members)))
+        for_members = layers;
+      const LayerSet& other = burst ? for_bursts : for_members;
+      at_hand = entries(layers) > kHandyRatio * entries(other) ? other : layers;
     }
   }
   return chosen;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <vector>
 
@@ -10,19 +12,24 @@ namespace corrow {
 struct Look;
 struct Plan;
 
+// Some of a segment's layers, ascending. A row may lie in several.
+using LayerSet = absl::InlinedVector<uint16_t, 8>;
+uint64_t entries_in(const LayerSet& layers, const Footer& segment);
+
 // Where one role's events are looked for in one segment.
 struct RoleLayers {
   struct Choice {
-    // It has each of the role's events that bears on one of the plan's own pairs, in whichever segments those
-    // lie. It may lack others: a prompt with no partner, or a veto's event that is near no pair.
-    uint32_t layer = 0;
-    // It is cheap to look in, and may lack any. So it can prove a veto, but not clear it.
-    uint32_t at_hand = 0;
+    // Together they have each of the role's events that bears on one of the plan's own pairs, in whichever
+    // segments those lie. They may lack others: a prompt with no partner, or a veto's event that is near no
+    // pair. There is at least one, and layer 0 comes alone.
+    LayerSet layers{0};
+    // They are cheap to look in, and may lack any. So they can prove a veto, but not clear it.
+    LayerSet at_hand{0};
   };
 
   // Stretches are numbered as in SkimRules::edges.
-  uint32_t in(size_t stretch, bool at_hand = false) const {
-    return at_hand ? choices[stretch % 2].at_hand : choices[stretch % 2].layer;
+  const LayerSet& in(size_t stretch, bool at_hand = false) const {
+    return at_hand ? choices[stretch % 2].at_hand : choices[stretch % 2].layers;
   }
 
   std::array<Choice, 2> choices;  // For calm stretches, and for bursts.

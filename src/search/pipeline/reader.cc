@@ -105,8 +105,9 @@ double Reader::entries(size_t role, Interval times, bool at_hand) {
     for (size_t stretch = 0; chosen.has_events && stretch <= edges.size(); ++stretch) {
       const Nanos from = stretch > 0 ? std::max(times.start, edges[stretch - 1].time) : times.start;
       const Nanos to = stretch < edges.size() ? std::min(times.end, edges[stretch].time) : times.end;
-      const SegmentIndex::Layer& layer = index.layers[chosen.in(stretch, at_hand)];
-      if (from < to) entries += entries_before(layer, to) - entries_before(layer, from);
+      if (from >= to) continue;
+      for (const uint16_t layer : chosen.in(stretch, at_hand))
+        entries += entries_before(index.layers[layer], to) - entries_before(index.layers[layer], from);
     }
   }
   return std::max(entries, 0.0);

@@ -1,5 +1,7 @@
 #include "search/pipeline/scan.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -114,6 +116,19 @@ Scan::Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange ro
       rows_(rows),
       done_(times_.empty()) {}
 
+Scan::Scan(const Scan& whole, std::shared_ptr<LayerSource> source)
+    : reader_(whole.reader_),
+      role_(whole.role_),
+      layer_(whole.layer_),
+      cut_(whole.cut_),
+      times_(whole.times_),
+      rows_{whole.rows_.first, whole.end_row_},
+      time_(whole.time_),
+      end_row_(whole.end_row_),
+      end_time_(whole.time_) {
+  open(std::move(source));
+}
+
 Events Scan::next(size_t most_events, size_t room) {
   const std::span<const Interval> times = times_;
   steps_ = 0;
@@ -121,19 +136,88 @@ Events Scan::next(size_t most_events, size_t room) {
   // If no other role passes over these rows, their bytes need only last for this chunk.
   const bool is_only_pass = reader_.plan().roles.size() == 1 && !reader_.common;
   if (is_only_pass && source_) source_->forget_before(entry_);
-  for (; seek() && found_.entries.size() < most && steps_ < kMostSteps; ++steps_) {
-    const size_t block = entry_ / kBlockRows;
-    const auto end = std::min<uint32_t>(end_, (block + 1) * kBlockRows);
-    if (blocks_left_-- == 0) find_route();
-    read_block(block, end);
-    entry_ = end;
-    if (listed_.size() >= kBlockRows || found_.entries.size() + listed_.size() >= most) test_listed();
-    if (is_only_pass && source_->bytes_since_forgetting() > kMostBytesOfOnlyPass) steps_ = kMostSteps;
+  for (Scan& branch : branches_)
+    if (is_only_pass && branch.source_) branch.source_->forget_before(branch.entry_);
+  for (size_t in_branches = 0; seek() && found_.entries.size() + in_branches < most && steps_ < kMostSteps;
+       ++steps_) {
+    Scan& own = source_ ? *this : *branch_behind();
+    const size_t before = own.found_.entries.size();
+    own.read_to_end_of_block(source_ ? most : before + std::min<size_t>(most, UINT32_MAX));
+    in_branches = source_ ? 0 : in_branches + own.found_.entries.size() - before;
+    if (is_only_pass && own.source_->bytes_since_forgetting() > kMostBytesOfOnlyPass) steps_ = kMostSteps;
   }
   test_listed();
   if (source_) rows_.first = std::max(rows_.first, source_->row_of(entry_));
+  if (!branches_.empty()) merge_branches();
+  if (ordered_ > 0)
+    order_.append_range(std::views::iota(ordered_, static_cast<uint32_t>(found_.entries.size())));
   Events events(reader_, std::exchange(found_, {}));
+  if (std::exchange(ordered_, 0) > 0) events = events.take(std::exchange(order_, {}));
   return reader_.plan().roles[role_].class_cut.passes_all() ? events : of_classes(events, times);
+}
+
+// No entry waits to be tested if `found_` could then have `most`.
+void Scan::read_to_end_of_block(size_t most) {
+  const size_t block = entry_ / kBlockRows;
+  const auto end = std::min<uint32_t>(end_, (block + 1) * kBlockRows);
+  if (blocks_left_-- == 0) find_route();
+  read_block(block, end);
+  entry_ = end;
+  if (listed_.size() >= kBlockRows || found_.entries.size() + listed_.size() >= most) test_listed();
+}
+
+// Null if all have ended.
+Scan* Scan::branch_behind() {
+  Scan* behind = nullptr;
+  for (Scan& branch : branches_)
+    if (branch.seek() && (!behind || branch.time_ < behind->time_)) behind = &branch;
+  return behind;
+}
+
+// Takes the events that the branches have found before the first row that one of them has yet to test.
+void Scan::merge_branches() {
+  uint64_t end = end_row_;
+  Nanos end_time = time_;
+  for (Scan& branch : branches_) {
+    if (!branch.seek()) continue;
+    branch.test_listed();
+    if (const uint64_t row = branch.source_->row_of(branch.entry_); row < end)
+      end = row, end_time = branch.time_;
+  }
+  const uint64_t first = std::exchange(rows_.first, end);
+  time_ = std::max(time_, end_time);
+
+  std::vector<uint64_t> keys;  // Each event's row from `first` on, and then its place in `found_`.
+  const auto start = static_cast<uint32_t>(found_.entries.size());
+  size_t lists = 0;
+  for (Scan& branch : branches_) {
+    Indices& entries = branch.found_.entries;
+    if (entries.empty()) continue;
+    const std::shared_ptr<LayerSource>& source = branch.found_.stretches.front().source;
+    const auto later =
+        end == end_row_ ? entries.end() : std::ranges::partition_point(entries, [&](uint32_t entry) {
+          return source->row_of(entry) < end;
+        });
+    const std::span ready(entries.begin(), later);
+    const size_t before = keys.size();
+    keys.resize(before + ready.size());
+    source->gather({Aspect::kRow}, ready, keys.data() + before);
+    found_.add(source, ready);
+    lists += !ready.empty();
+    entries.erase(entries.begin(), later);
+  }
+  if (lists < 2) return;
+  for (size_t at = 0; at < keys.size(); ++at) keys[at] = (keys[at] - first) << 32 | (start + at);
+  hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
+  order_.append_range(std::views::iota(ordered_, start));
+  size_t count = order_.size();
+  order_.resize(count + keys.size());
+  for (uint64_t last = UINT64_MAX; const uint64_t key : keys) {
+    order_[count] = static_cast<uint32_t>(key);
+    count += std::exchange(last, key >> 32) != key >> 32;
+  }
+  order_.resize(count);
+  ordered_ = found_.entries.size();
 }
 
 // Moves on to the next entry that may lie in a window. False at the end.
@@ -143,6 +227,13 @@ bool Scan::seek() {
     reader_.pause_point();
     if (!times_.empty() && times_.front().end <= time_)
       times_ = {std::ranges::upper_bound(times_, time_, {}, &Interval::end), times_.end()};
+    if (!branches_.empty()) {
+      if (branch_behind()) return true;
+      merge_branches();
+      branches_.clear();
+      leave();
+      continue;
+    }
     if (!source_) {
       const auto next = std::ranges::partition_point(segments, [&](const Timeline::Segment& segment) {
         return times_.empty() || end_row(segment) <= rows_.first ||
@@ -173,7 +264,7 @@ void Scan::enter(const Timeline::Segment& segment) {
   time_ = std::max(time_, segment.stored.first_time);
   if (times_.front().end <= time_) return;
   RoleLayers layers = reader_.layers(segment, role_);
-  if (calm_layer_) layers.choices[0].layer = *calm_layer_;
+  if (calm_layer_) layers.choices[0].layers = {*calm_layer_};
   if (!layers.has_events) {
     rows_.first = end_row(segment);
     return;
@@ -195,8 +286,15 @@ void Scan::enter(const Timeline::Segment& segment) {
   if (role_ == Plan::kPromptRole && !reader_.plan().picks.is_everything())
     if (!picked_.emplace(reader_, segment).serve()) picked_.reset();
   const size_t stretch = end - edges.begin();
-  source_ = reader_.source(segment, picked_ ? 0 : layers.in(stretch, layer_ == kAtHand));
+  const LayerSet own = picked_ ? LayerSet{0} : layers.in(stretch, layer_ == kAtHand);
   has_both_members_ = needs_partner_ && reader_.layers(segment, 1 - role_).in(stretch) == layers.in(stretch);
+  if (own.size() == 1) return open(reader_.source(segment, own.front()));
+  branches_.reserve(own.size());
+  for (const uint16_t layer : own) branches_.push_back(Scan(*this, reader_.source(segment, layer)));
+}
+
+void Scan::open(std::shared_ptr<LayerSource> source) {
+  source_ = std::move(source);
   blocks_left_ = 0;
   entry_ = source_->entries_before_row(rows_.first);
   end_ = source_->entries_before_row(end_row_);

@@ -30,7 +30,7 @@ class Scan {
   void test_only(const Filter& parts) { cut_ = &parts; }
 
   // Before next(), for the rows of one segment: outside bursts it finds only the events in this layer.
-  void only_in(uint32_t layer) { calm_layer_ = layer; }
+  void only_in(uint16_t layer) { calm_layer_ = layer; }
 
   // It ends with the block in which it has found `most_events` or `room`, or when it has worked for some
   // milliseconds. So it may be empty before the scan is done.
@@ -42,7 +42,14 @@ class Scan {
   Nanos time() const { return time_; }
 
  private:
+  // A branch of `whole`: it scans one layer for the rest of the stretch that `whole` has entered.
+  Scan(const Scan& whole, std::shared_ptr<LayerSource> source);
+
   bool seek();
+  void read_to_end_of_block(size_t most);
+  Scan* branch_behind();
+  void merge_branches();
+  void open(std::shared_ptr<LayerSource> source);
   void enter(const Timeline::Segment& segment);
   void leave();
   void read_block(size_t block, uint32_t end);
@@ -62,13 +69,14 @@ class Scan {
   std::span<const Interval> times_;  // Those not yet passed.
   RowRange rows_;
   Nanos time_ = kAllTime.start;
-  std::optional<uint32_t> calm_layer_;
+  std::optional<uint16_t> calm_layer_;
   bool done_ = false;
   bool needs_partner_ = false;
   bool tries_gaps_ = false;
 
   // Of the stretch of a segment that it is in, if any.
   std::shared_ptr<LayerSource> source_;
+  std::vector<Scan> branches_;  // In its place, if the role has several layers there.
   std::optional<PickedRows> picked_;
   bool has_both_members_ = false;
   uint32_t entry_ = 0;  // The next to look at.
@@ -83,6 +91,8 @@ class Scan {
 
   // Of the chunk in the making.
   Events::Found found_;
+  Indices order_;  // Of the first `ordered_` of those, if some came from branches. No row comes twice.
+  uint32_t ordered_ = 0;
   size_t steps_ = 0;
 };
 

@@ -27,10 +27,11 @@ ScanCost::ScanCost(Reader& reader, size_t role, Interval times, bool at_hand) {
   const std::vector<SkimRules::Edge>& edges = index->skims.edges;
   const auto next =
       std::ranges::upper_bound(edges, std::midpoint(times.start, times.end), {}, &SkimRules::Edge::time);
-  const bool is_skim = reader.layers(reader.home(), role).in(next - edges.begin(), at_hand) > 0;
+  const LayerSet layers = reader.layers(reader.home(), role).in(next - edges.begin(), at_hand);
+  const bool is_skim = layers.front() > 0;
   reads_store_ = !is_skim, is_of_burst_ = (next - edges.begin()) % 2 == 1;
   per_entry_ = is_skim ? kPerSkimEntry : kPerStoredEntry;
-  per_window_ = is_skim ? kPerSkimWindow : kPerStoredWindow;
+  per_window_ = is_skim ? kPerSkimWindow * static_cast<double>(layers.size()) : kPerStoredWindow;
 }
 
 double ScanCost::of_windows(double count, Nanos length) const {
@@ -38,7 +39,7 @@ double ScanCost::of_windows(double count, Nanos length) const {
 }
 
 bool is_cheaper_at_hand(Reader& reader, size_t role, Interval times) {
-  auto differ = [](RoleLayers::Choice each) { return each.at_hand != each.layer; };
+  auto differ = [](const RoleLayers::Choice& each) { return each.at_hand != each.layers; };
   return std::ranges::any_of(reader.layers(reader.home(), role).choices, differ) &&
          ScanCost(reader, role, times, true).of_all() * kLeastGainAtHand <
              ScanCost(reader, role, times).of_all();

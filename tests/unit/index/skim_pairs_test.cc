@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "index/choose_skims.h"
 #include "index/skim_rows.h"
@@ -97,13 +98,15 @@ TEST(SkimsOfPairs, GoByTheColumnThatIsNamedEnergy) {
 }
 
 // For a cut that passes NaN, each failed fit is close to all around it.
-TEST(SkimsOfPairs, WithFailedFitsLeaveTheLongestListItsRoom) {
+TEST(SkimsOfPairs, WithFailedFitsLeaveTheBandsTheirRoom) {
   Table table = events_in_cube(1600);
   for (size_t row = 0; row < table.rows; row += 60)
     for (size_t column = 3; column < 7; ++column) table.columns[column].values<float>()[row] = NAN;
   const ChosenSkims chosen = choose_skims(table);
-  EXPECT_TRUE(chosen.rules.all.back().is_list());
-  EXPECT_GT(chosen.rows.back().size(), table.rows / 8);
+  size_t in_bands = 0;
+  for (const auto [rule, rows] : std::views::zip(chosen.rules.all, chosen.rows))
+    in_bands += rule.is_band() ? rows.size() : 0;
+  EXPECT_GT(in_bands, table.rows / 4);
 }
 
 }  // namespace

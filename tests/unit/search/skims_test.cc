@@ -157,7 +157,7 @@ class RuleTester {
 
   Json search(const SkimRule& rule) {
     Json search = {{"tables", {{"scale", {{"by", "run"}, {"values", {{"1", 2}, {"2", 0.5}}}}}}}};
-    if (rule.is_list()) {
+    if (!rule.is_of_pairs()) {
       search["prompt"] = cut_in(rule.rows);
       return search;
     }
@@ -277,7 +277,7 @@ TEST(Skims, ChangeNoAnswerAtTheLimitsOfTheirRules) {
       const auto index = snapshot.cache().index(segment.stored);
       const std::vector<SkimRule>& rules = index->skims.all;
       const SkimRule* rule = &rules[dice.below(rules.size())];
-      if (rule->is_list()) rule = &rules[dice.below(rules.size())];
+      if (!rule->is_of_pairs()) rule = &rules[dice.below(rules.size())];
       Json search = RuleTester(dice.bits(), *index).search(*rule);
       // Pairs in a burst are so many that only its ends are searched for them.
       Nanos from = segment.stored.first_time - 5'000'000;
