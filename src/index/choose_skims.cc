@@ -17,7 +17,9 @@ namespace {
 
 // These are shares of a segment's rows.
 constexpr std::array kRoomOfPairs = {0.24, 0.04};  // By ladder.
-constexpr double kMostInBands = 0.3;
+constexpr double kLeastInBands = 1.0 / 16, kMostInBands = 0.3;
+constexpr double kRoomBesideBands = 0.34;  // Only rows of over 70 bytes leave the bands less than the most.
+constexpr double kRoomOfShortest = 0.04;
 constexpr double kLongestList = 0.2;
 constexpr double kShortestList = 1.0 / 4096;
 constexpr double kFewNans = 0.02;
@@ -39,6 +41,7 @@ enum class Claim : uint8_t {
   kMainSize,
   kMuons,  // Nearly every search has a veto on them.
   kFollowers,
+  kShortest,  // Of the lists of kFlags and kOtherSizes, as many as fit kRoomOfShortest.
   kPairs,
   kFlags,
   kOtherSizes,
@@ -93,7 +96,8 @@ class RuleChooser {
       return std::ranges::contains(no_muon, column, &ValueLimits::column) ? kOfMuons : kind;
     };
     if (main.levels() > 1) {
-      const Bands bands = choose_bands(sample_, main, std::min(kMostInBands, room / 2));
+      const Bands bands =
+          choose_bands(sample_, main, std::clamp(room - kRoomBesideBands, kLeastInBands, kMostInBands));
       add_bands(bands, with_bands);
       add_lists(main, kOfMainSize, SkimRule::kCalm, with_bands ? bands.top_share : 1);
       if (!sample_.in_bursts.empty()) {
@@ -113,8 +117,11 @@ class RuleChooser {
     }
     if (main.levels() > 1) add_followers(main, no_muon), add_unshaded(main, no_muon);
 
-    std::ranges::stable_sort(proposals_, {},
-                             [](const Proposal& each) { return std::pair(each.claim, each.share); });
+    sort_proposals();
+    for (double left = kRoomOfShortest; Proposal& each : proposals_)
+      if ((each.claim == Claim::kFlags || each.claim == Claim::kOtherSizes) && (left -= each.share) >= 0)
+        each.claim = Claim::kShortest;
+    sort_proposals();
     double listed = 0;
     std::vector<Expected> expected;
     for (Proposal& proposal : proposals_) {
@@ -137,6 +144,11 @@ class RuleChooser {
     SkimRule rule;
     Expected pairs;
   };
+
+  void sort_proposals() {
+    std::ranges::stable_sort(proposals_, {},
+                             [](const Proposal& each) { return std::pair(each.claim, each.share); });
+  }
 
   static Boxes under(const SizeLadder& ladder, size_t level, bool or_huge = false) {
     Boxes boxes;

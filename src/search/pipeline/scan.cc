@@ -136,8 +136,10 @@ Events Scan::next(size_t most_events, size_t room) {
   // If no other role passes over these rows, their bytes need only last for this chunk.
   const bool is_only_pass = reader_.plan().roles.size() == 1 && !reader_.common;
   if (is_only_pass && source_) source_->forget_before(entry_);
-  for (Scan& branch : branches_)
+  for (Scan& branch : branches_) {
+    branch.has_read_ = !branch.found_.entries.empty();
     if (is_only_pass && branch.source_) branch.source_->forget_before(branch.entry_);
+  }
   for (size_t in_branches = 0; seek() && found_.entries.size() + in_branches < most && steps_ < kMostSteps;
        ++steps_) {
     Scan& own = source_ ? *this : *branch_behind();
@@ -148,6 +150,8 @@ Events Scan::next(size_t most_events, size_t room) {
   }
   test_listed();
   if (source_) rows_.first = std::max(rows_.first, source_->row_of(entry_));
+  for (Scan& branch : branches_)  // Or the chunk would end at its next row.
+    if (!branch.has_read_ && branch.seek()) branch.read_to_end_of_block(0);
   if (!branches_.empty()) merge_branches();
   if (ordered_ > 0)
     order_.append_range(std::views::iota(ordered_, static_cast<uint32_t>(found_.entries.size())));
@@ -162,7 +166,7 @@ void Scan::read_to_end_of_block(size_t most) {
   const auto end = std::min<uint32_t>(end_, (block + 1) * kBlockRows);
   if (blocks_left_-- == 0) find_route();
   read_block(block, end);
-  entry_ = end;
+  entry_ = end, has_read_ = true;
   if (listed_.size() >= kBlockRows || found_.entries.size() + listed_.size() >= most) test_listed();
 }
 

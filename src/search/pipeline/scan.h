@@ -79,7 +79,8 @@ class Scan {
   std::vector<Scan> branches_;  // In its place, if the role has several layers there.
   std::optional<PickedRows> picked_;
   bool has_both_members_ = false;
-  uint32_t entry_ = 0;  // The next to look at.
+  bool has_read_ = false;  // Of a branch: some block for the chunk in the making.
+  uint32_t entry_ = 0;     // The next to look at.
   uint32_t end_ = 0;
   uint64_t end_row_ = 0;
   Nanos end_time_ = 0;  // No later row is earlier.

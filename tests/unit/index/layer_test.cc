@@ -168,7 +168,7 @@ TEST(Layer, ALongSkimOrABurstIsKeptOnceItIsReadMuch) {
 }
 
 TEST(Layer, AChunkThatTheCacheWouldRefuseIsNotRead) {
-  Stored stored(DetectorEvents(1, 8 * kChunkRows, true).table(), kChunkRows * sizeof(float));
+  Stored stored(DetectorEvents(1, 12 * kChunkRows, true).table(), kChunkRows * sizeof(float));
   const auto index = stored.cache.index(stored.info);
   ASSERT_GT(index->layers.back().entries, kChunkRows);
   const int64_t before = stored.counters["index_bytes_searched"];

@@ -1,5 +1,6 @@
 // A role that takes several layers gives what all rows give, and tests few.
 
+#include <bit>
 #include <cmath>
 
 #include "snapshot.h"
@@ -27,7 +28,8 @@ Table events_at_wall(uint64_t seed, bool has_hits = false) {
     event.x = 3 * fifth, (dice.one_in(2) ? event.y : event.z) = dice.one_in(200) ? NAN : -4 * fifth;
     const bool is_muon = dice.one_in(200);
     event.flags = is_muon && !dice.one_in(3);
-    put(charge.data, static_cast<float>(is_muon && !dice.one_in(3) ? 9000 : 100 * dice.exponential()));
+    const auto light = static_cast<float>(is_muon && !dice.one_in(3) ? 9000 : 100 * dice.exponential());
+    put(charge.data, std::bit_cast<uint32_t>(light));
     put(hits.data,
         static_cast<int32_t>(std::isnan(event.energy) ? 40 : event.energy * dice.between(95, 105)));
   }
