@@ -62,6 +62,7 @@ void show_skims(const SegmentIndex& index) {
   for (size_t layer = 1; const SkimRule& r : index.skims.all) {
     std::print("  {:2} {:6.3f}% {} {}", layer, 100. * index.layers[layer].entries / index.rows, "acb"[r.part],
                set(r.rows));
+    std::print(" ({} columns)", std::ranges::count_if(index.layers[layer].columns, &PiecePlace::length));
     std::print(" use {}{}", r.use, std::array{"", " unshaded P", " unshaded D"}[r.unshaded]);
     if (r.is_band()) std::print(" band outside {}", set(r.prompts));
     if (r.is_of_pairs())

@@ -18,8 +18,8 @@ namespace {
 // These are shares of a segment's rows.
 constexpr std::array kRoomOfPairs = {0.24, 0.04};  // By ladder.
 constexpr double kLeastInBands = 1.0 / 16, kMostInBands = 0.3;
-constexpr double kRoomBesideBands = 0.34;  // Only rows of over 70 bytes leave the bands less than the most.
-constexpr double kRoomOfShortest = 0.04;
+constexpr double kRoomBesideBands = 0.32;  // Only very wide rows leave the bands less than the most.
+constexpr double kRoomOfShortest = 0.07;
 constexpr double kLongestList = 0.2;
 constexpr double kShortestList = 1.0 / 4096;
 constexpr double kFewNans = 0.02;
@@ -41,11 +41,10 @@ enum class Claim : uint8_t {
   kMainSize,
   kMuons,  // Nearly every search has a veto on them.
   kFollowers,
-  kShortest,  // Of the lists of kFlags and kOtherSizes, as many as fit kRoomOfShortest.
+  kShortest,  // Of the lists of the three claims after kPairs, as many as fit kRoomOfShortest.
   kPairs,
   kFlags,
   kOtherSizes,
-  kLongOfMuons,
   kLongOfFlags,
   kRarePairs,
   kLongOfOtherSizes,
@@ -57,30 +56,22 @@ struct ListKind {
   uint16_t use;
 };
 constexpr ListKind kOfMainSize{Claim::kMainSize, Claim::kMainSize, 200},
-    kOfMuons{Claim::kMuons, Claim::kLongOfMuons, 400}, kOfFlags{Claim::kFlags, Claim::kLongOfFlags, 100},
+    kOfMuons{Claim::kMuons, Claim::kMuons, 400}, kOfFlags{Claim::kFlags, Claim::kLongOfFlags, 100},
     kOfOtherSize{Claim::kOtherSizes, Claim::kLongOfOtherSizes, 1};
 
-// For all skims. They may take 0.3 of the segment's bytes, and 24 more for each row.
-double room_in(const Table& segment) {
-  size_t row_bytes = 4;  // Its number.
-  for (const Column& column : segment.columns | std::views::drop(kFirstSelectionColumn))
-    row_bytes += column.field.type == Type::kAddress ? 0 : width(column.field.type);
-  const auto bytes = static_cast<double>(row_bytes);
-  // Rows without positions are narrow, and their skims long.
-  return std::min(std::clamp(15.5 / bytes, 0.68, 0.88), 0.3 + 24 / bytes);
-}
-
-// Of a skim of pairs, which is not charged until its rows are known.
+// What is known of a skim beside its rule, before its rows are.
 struct Expected {
-  double share = 0;  // Of the rows, by a sample.
+  StoredColumns columns;
+  double share = 0;  // Of pairs: of the rows, by a sample.
   bool is_beside_room = false;
 };
 
 // Proposes rules from a sample, in the order of their claims.
 class RuleChooser {
  public:
-  RuleChooser(const Table& segment, SkimRules& rules)
+  RuleChooser(const Table& segment, const SkimColumns& columns, SkimRules& rules)
       : sample_(segment),
+        columns_(columns),
         ladders_(find_ladders(sample_, rules.bounds)),
         flags_(find_rare_bits(sample_, rules.bounds, ladders_)),
         rules_(rules) {}
@@ -89,17 +80,13 @@ class RuleChooser {
   std::vector<Expected> choose(bool with_bands) {
     rules_.edges = sample_.edges;
     if (ladders_.empty()) ladders_.emplace_back();
-    const double room = room_in(sample_.segment);
     const SizeLadder& main = ladders_[0];
-    const Box no_muon = main.levels() > 1 ? unlike_muons(main) : Box();
     auto or_muons = [&](uint32_t column, ListKind kind) {
-      return std::ranges::contains(no_muon, column, &ValueLimits::column) ? kOfMuons : kind;
+      return std::ranges::contains(no_muon_, column, &ValueLimits::column) ? kOfMuons : kind;
     };
     if (main.levels() > 1) {
-      const Bands bands =
-          choose_bands(sample_, main, std::clamp(room - kRoomBesideBands, kLeastInBands, kMostInBands));
-      add_bands(bands, with_bands);
-      add_lists(main, kOfMainSize, SkimRule::kCalm, with_bands ? bands.top_share : 1);
+      no_muon_ = unlike_muons(main);
+      add_lists(main, kOfMainSize, SkimRule::kCalm, with_bands ? add_bands(main) : 1);
       if (!sample_.in_bursts.empty()) {
         SizeLadder in_bursts = main;
         in_bursts.count_levels(sample_, sample_.in_bursts);
@@ -109,25 +96,35 @@ class RuleChooser {
     add_pairs(main, kRoomOfPairs[0], Claim::kPairs);
     if (ladders_.size() > 1 && ladders_[1].is_eventful)
       add_pairs(ladders_[1], kRoomOfPairs[1], Claim::kRarePairs);
-    for (const SizeLadder& other : ladders_ | std::views::drop(1))
-      add_lists(other, or_muons(other.sizes[0].column, kOfOtherSize), SkimRule::kAll);
+    const std::vector<SparseColumns> sparse = find_sparse_columns(sample_, rules_.bounds, kMostParents);
+    for (const auto& [blank, share] : sparse) {
+      double last = 1;
+      add_list({blank}, SkimRule::kAll, share, or_muons(blank[0].column, kOfFlags), last);
+    }
+    for (const SizeLadder& other : ladders_ | std::views::drop(1)) {
+      const uint32_t column = other.sizes[0].column;
+      if (!std::ranges::contains(sparse | std::views::transform(&SparseColumns::blank) | std::views::join,
+                                 column, &ValueLimits::column))
+        add_lists(other, or_muons(column, kOfOtherSize), SkimRule::kAll);
+    }
     for (const RareBits& flags : flags_) {
       add_lists(flags, or_muons(flags.column, kOfFlags));
       add_unflagged_in_bursts(flags.column);
     }
-    if (main.levels() > 1) add_followers(main, no_muon), add_unshaded(main, no_muon);
+    if (main.levels() > 1) add_followers(main, no_muon_), add_unshaded(main, no_muon_);
 
     sort_proposals();
     for (double left = kRoomOfShortest; Proposal& each : proposals_)
-      if ((each.claim == Claim::kFlags || each.claim == Claim::kOtherSizes) && (left -= each.share) >= 0)
+      if (Claim::kPairs < each.claim && each.claim <= Claim::kLongOfFlags && (left -= each.room) >= 0)
         each.claim = Claim::kShortest;
     sort_proposals();
     double listed = 0;
     std::vector<Expected> expected;
     for (Proposal& proposal : proposals_) {
-      if (rules_.all.size() == kMostSkimsOfSegment || listed + proposal.share > room) continue;
-      listed += proposal.share;
-      expected.push_back(proposal.pairs);
+      if (rules_.all.size() == kMostSkimsOfSegment || listed + proposal.room > columns_.room()) continue;
+      listed += proposal.room;
+      if (expected.emplace_back(proposal.expected).columns.empty())
+        expected.back().columns = columns_.of_short_skim();
       SkimRule& rule = rules_.all.emplace_back(proposal.rule);
       rule.rows = set_without(proposal.rows), rule.prompts = set_without(proposal.prompts);
       rule.delayed = set_without(proposal.delayed);
@@ -139,15 +136,15 @@ class RuleChooser {
   using Boxes = std::vector<Box>;
   struct Proposal {
     Claim claim;
-    double share;  // Or 0, if that is not known.
+    double room;  // That it takes, or 0 if that is not known.
     Boxes rows, prompts, delayed;
     SkimRule rule;
-    Expected pairs;
+    Expected expected;  // With no columns for the usual ones.
   };
 
   void sort_proposals() {
     std::ranges::stable_sort(proposals_, {},
-                             [](const Proposal& each) { return std::pair(each.claim, each.share); });
+                             [](const Proposal& each) { return std::pair(each.claim, each.room); });
   }
 
   static Boxes under(const SizeLadder& ladder, size_t level, bool or_huge = false) {
@@ -166,14 +163,18 @@ class RuleChooser {
     return set;
   }
 
-  // Release 0.9.0 can read only one list of all their rows.
-  void add_bands(const Bands& bands, bool apart) {
-    SkimRule rule{.use = kOfMainSize.use, .part = SkimRule::kCalm};
-    if (!apart)
-      return void(proposals_.emplace_back(Claim::kBands, 0, Boxes{bands.below}, Boxes(), Boxes(), rule));
-    rule.span = SkimRule::kBand;
+  // Returns the share of the calm rows that lie in the bands of the largest sizes.
+  double add_bands(const SizeLadder& ladder) {
+    Box named = ladder.below(1);
+    named.append_range(no_muon_);
+    const StoredColumns columns = columns_.of_band(named);
+    const double share = (columns_.room() - kRoomBesideBands) / columns_.weight_of(columns);
+    const Bands bands = choose_bands(sample_, ladder, std::clamp(share, kLeastInBands, kMostInBands));
+    const SkimRule rule{.span = SkimRule::kBand, .use = kOfMainSize.use, .part = SkimRule::kCalm};
     for (const Box& box : bands.boxes)
-      proposals_.emplace_back(Claim::kBands, 0, Boxes{bands.below}, Boxes(!box.empty(), box), Boxes(), rule);
+      proposals_.emplace_back(Claim::kBands, 0, Boxes{bands.below}, Boxes(!box.empty(), box), Boxes(), rule,
+                              Expected{columns});
+    return bands.top_share;
   }
 
   // `share` is among the rows of `part`, and `last` is that of the column's last list.
@@ -184,10 +185,16 @@ class RuleChooser {
         std::max(kShortestList, 64 / (of_all * static_cast<double>(sample_.segment.rows)));
     if (share > std::min(part == SkimRule::kBursts ? 1 : kLongestList, last * kListStep) || last < shortest)
       return;
-    proposals_.push_back({.claim = share * of_all <= kMostParents ? kind.of_short : kind.of_long,
-                          .share = share * of_all,
+    const bool is_short = share * of_all <= kMostParents;
+    Box named = without[0];
+    if (kind.of_long == Claim::kMuons) named.append_range(no_muon_);  // A veto may ask for any of these.
+    const StoredColumns columns = is_short || kind.of_long == Claim::kMainSize ? columns_.of_short_skim()
+                                                                               : columns_.of_long_list(named);
+    proposals_.push_back({.claim = is_short ? kind.of_short : kind.of_long,
+                          .room = share * of_all * columns_.weight_of(columns),
                           .rows = std::move(without),
-                          .rule = {.use = kind.use, .part = part}});
+                          .rule = {.use = kind.use, .part = part},
+                          .expected = {columns}});
     last = share;
   }
 
@@ -249,7 +256,7 @@ class RuleChooser {
       Proposal& own = proposals_.emplace_back(
           claim, 0, under(ladder, skim.around_level), under(ladder, skim.prompt_level),
           under(ladder, skim.delayed_level, /*or_huge=*/!are_wild || skim.rule.reach == INFINITY), skim.rule,
-          Expected{skim.share, skim.is_beside_room});
+          Expected{{}, skim.share, skim.is_beside_room});
       own.rule.use /= is_main ? 1 : 4;
       auto members_of = [](const Proposal& each) {
         return std::tie(each.prompts, each.delayed, each.rule.span, each.rule.reach, each.rule.key);
@@ -337,9 +344,11 @@ class RuleChooser {
   }
 
   RowSample sample_;
+  const SkimColumns& columns_;
   std::vector<SizeLadder> ladders_;
   std::vector<RareBits> flags_;
   SkimRules& rules_;
+  Box no_muon_;
   std::vector<Proposal> proposals_;
   std::vector<Capture> captures_;  // By the main size.
   std::vector<Proposal> twins_;    // Those that may come again without shadows.
@@ -347,10 +356,12 @@ class RuleChooser {
 
 }  // namespace
 
-ChosenSkims choose_skims(const Table& segment, ThreadPool* helpers, bool with_bands) {
+ChosenSkims choose_skims(const Table& segment, ThreadPool* helpers, uint8_t format) {
   ChosenSkims chosen{{.bounds = bounds_of(segment, helpers)}};
   if (segment.rows < kLeastSkimmedRows) return chosen;
-  const std::vector<Expected> expected = RuleChooser(segment, chosen.rules).choose(with_bands);
+  const SkimColumns columns(segment, /*may_leave_out=*/format > kColumnFormat);
+  const std::vector<Expected> expected =
+      RuleChooser(segment, columns, chosen.rules).choose(/*with_bands=*/format > kColumnFormat);
   std::vector<std::vector<uint32_t>> rows = rows_by_rules(segment, chosen.rules, helpers);
 
   // Pairs made their claims before their rows were known. With NaN one may be as long as a list, and serve
@@ -361,23 +372,22 @@ ChosenSkims choose_skims(const Table& segment, ThreadPool* helpers, bool with_ba
     return !rule.is_of_pairs() || static_cast<double>(rows[skim].size()) / static_cast<double>(segment.rows) <
                                       std::max({1.0 / 12, rule.use / 1000.0, 1.5 * expected[skim].share});
   });
-  auto room = static_cast<size_t>(room_in(segment) * static_cast<double>(segment.rows));
+  double room = columns.room();
   for (const size_t skim : in_turn) {
-    const size_t count = rows[skim].size();
-    if (chosen.rules.all[skim].is_band()) {  // The others' promise depends on each that has rows.
-      if (count > 0) kept.push_back(skim), room -= std::min(room, count);
-    } else if (expected[skim].is_beside_room &&
-               static_cast<double>(count) < kLongestList * static_cast<double>(segment.rows)) {
+    const double share = static_cast<double>(rows[skim].size()) / static_cast<double>(segment.rows),
+                 own = share * columns.weight_of(expected[skim].columns);
+    if (expected[skim].is_beside_room && share < kLongestList)
       kept.push_back(skim);
-    } else if (count <= room) {
-      kept.push_back(skim), room -= count;
-    }
+    else if (chosen.rules.all[skim].is_band() ? share > 0
+                                              : own <= room)  // Bands keep their promise together.
+      kept.push_back(skim), room -= own;
   }
   std::ranges::stable_sort(kept, {}, [&](size_t skim) { return rows[skim].size(); });
   const std::vector<SkimRule> proposed = std::exchange(chosen.rules.all, {});
   for (const size_t skim : kept) {
     chosen.rules.all.push_back(proposed[skim]);
     chosen.rows.push_back(std::move(rows[skim]));
+    chosen.columns.push_back(expected[skim].columns);
   }
   return chosen;
 }

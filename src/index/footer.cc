@@ -10,7 +10,7 @@ namespace corrow {
 namespace {
 
 constexpr uint32_t kMagic = 0x53575243;  // "CRWS"
-// A segment has the later version only if it has bands, which release 0.9.0 would take for skims of pairs.
+// A segment has the later version only if it has bands, or a skim that lacks a column.
 constexpr uint32_t kVersionOfColumns = 5, kVersion = 6;
 constexpr size_t kTailBytes = 64 << 10;  // A segment of up to this size is read whole, with its contents.
 
@@ -43,6 +43,9 @@ void parse_contents(WireReader& in, Footer& footer) {
     require_well_formed(skim.entries <= footer.rows, "a skim is no longer than its segment");
     skim.blocks = in.get_all<Footer::Layer::Block>(parts_for(skim.entries, kBlockRows));
     skim.columns = in.get_all<PiecePlace>(footer.schema.size() + 1);
+    require_well_formed(
+        skim.entries == 0 || (skim.columns[kTimeColumn].length > 0 && skim.columns.back().length > 0),
+        "a skim has times and row numbers");
   }
   footer.skims = SkimRules::parse(in.bytes(in.get<uint32_t>()), footer.schema);
   require_well_formed(footer.skims.all.size() + 1 == footer.layers.size(), "each skim has a rule");
@@ -110,8 +113,12 @@ Address append_footer(const Footer& footer, Bytes& object) {
   }
   const Bytes rules = footer.skims.encode();
   put<uint32_t>(contents, rules.size());
-  const bool has_bands = std::ranges::any_of(footer.skims.all, &SkimRule::is_band);
-  return append_footer(footer.schema, contents + rules, has_bands ? kVersion : kVersionOfColumns, object);
+  auto lacks_column = [](const Footer::Layer& layer) {
+    return layer.entries > 0 && std::ranges::contains(layer.columns, 0U, &PiecePlace::length);
+  };
+  const bool is_later = std::ranges::any_of(footer.skims.all, &SkimRule::is_band) ||
+                        std::ranges::any_of(footer.layers, lacks_column);
+  return append_footer(footer.schema, contents + rules, is_later ? kVersion : kVersionOfColumns, object);
 }
 
 Footer read_footer(ByteSource& source, const SegmentInfo& segment) {

@@ -114,6 +114,13 @@ class LayerReader::State {
       std::ranges::iota(rows.as<uint32_t>(), first);
       return lend(std::move(rows));
     }
+    if (is_left_out(column)) {
+      const Lent rows = values(index_.schema.size(), first, count);
+      Buffer picked(count * width_of(column));
+      gather_from_all_rows(column, {static_cast<const uint32_t*>(rows.get()), count},
+                           picked.as<char>().data());
+      return lend(std::move(picked));
+    }
     Open& own = open(column);
     hold(own, first, first + count);
     return {own.values.bytes, bytes_in(own.values.bytes) + (first - own.values.first) * own.width};
@@ -123,6 +130,11 @@ class LayerReader::State {
     if (entries.empty()) return;
     check(entries.back() < layer_.entries, "the entries asked for lie in the layer");
     if (is_implied(column)) return void(std::memcpy(out, entries.data(), entries.size_bytes()));
+    if (is_left_out(column)) {
+      std::vector<uint32_t> rows(entries.size());
+      gather(index_.schema.size(), entries, reinterpret_cast<char*>(rows.data()));
+      return gather_from_all_rows(column, rows, out);
+    }
     for (Open& own = open(column); !entries.empty();) {
       const uint32_t next = entries.front();
       size_t count = 0;
@@ -192,6 +204,14 @@ class LayerReader::State {
   };
 
   bool is_implied(size_t column) const { return number_ == 0 && column == index_.schema.size(); }
+  bool is_left_out(size_t column) const { return number_ > 0 && layer_.columns[column].length == 0; }
+  void gather_from_all_rows(size_t column, std::span<const uint32_t> rows, char* out) {
+    require_well_formed(std::ranges::is_sorted(rows) && rows.back() < index_.rows,
+                        "a skim's rows are in order, and within the segment");
+    if (!all_rows_) all_rows_ = std::make_unique<State>(cache_, index_, 0);
+    all_rows_->forget_before(rows.front());
+    all_rows_->gather(column, rows, out);
+  }
   size_t width_of(size_t column) const {
     return column == index_.schema.size() ? sizeof(uint32_t) : width(index_.schema[column].type);
   }
@@ -423,6 +443,7 @@ class LayerReader::State {
   size_t bytes_since_forgetting_ = 0;
   std::span<char> room_;  // What is left of the last.
   std::optional<OldReader> old_;
+  std::unique_ptr<State> all_rows_;  // For the columns that a skim leaves out.
 };
 
 LayerReader::LayerReader(SegmentCache& cache, std::shared_ptr<const SegmentIndex> index, size_t layer)

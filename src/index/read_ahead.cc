@@ -47,6 +47,7 @@ size_t read_blocks(SegmentCache& cache, const std::shared_ptr<const SegmentIndex
   LayerReader reader(cache, index, layer);
   size_t bytes = 0;
   for (const size_t column : columns) {
+    if (layer > 0 && column != kRowColumn && reader.layer().columns[column].length == 0) continue;
     for (size_t block = 0; block < reader.layer().blocks.size(); ++block) {
       if (layer == 0 && !index->has_burst_in_chunk(block * kBlockRows)) continue;
       reader.block(column, block);

@@ -128,14 +128,12 @@ Footer::Layer layer_of(std::span<const Nanos> times, std::span<const uint32_t> r
   return layer;
 }
 
-enum class Derived : uint8_t { kNothing, kAllButBands, kAll };
-
-Address append_columns(const Table& table, std::span<const BlockBounds> blocks, Derived derived,
+Address append_columns(const Table& table, std::span<const BlockBounds> blocks, uint8_t format, bool is_bare,
                        Bytes& object, ThreadPool* helpers) {
   ChosenSkims skims;
   Bytes presences;
-  if (derived != Derived::kNothing) {
-    run_all(helpers, {[&] { skims = choose_skims(table, helpers, derived == Derived::kAll); },
+  if (!is_bare) {
+    run_all(helpers, {[&] { skims = choose_skims(table, helpers, format); },
                       [&] { presences = table.rows > kBlockRows ? encode_presences(table) : Bytes(); }});
   }
   Footer footer{.schema = table.schema(),
@@ -156,6 +154,7 @@ Address append_columns(const Table& table, std::span<const BlockBounds> blocks, 
     layer.columns.resize(table.columns.size() + (number > 0));
     const auto rows = number > 0 ? std::span(skims.rows[number - 1]) : std::span<uint32_t>();
     for (size_t column = 0; column < layer.columns.size() && layer.entries > 0; ++column) {
+      if (number > 0 && column < table.columns.size() && !skims.columns[number - 1][column]) continue;
       Written& own =
           columns.emplace_back(ColumnWriter(table, footer.schema, column, rows), &layer.columns[column]);
       for (size_t chunk = 0; chunk * kChunkRows < layer.entries; ++chunk)
@@ -195,19 +194,19 @@ EncodedSegment encode_with(const Table& rows, Bytes room, uint8_t format, auto a
 // tests/faults/old_segments.cc takes its place in a program.
 [[gnu::weak]] EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers, Bytes room) {
   return encode_with(rows, std::move(room), kStoredFormat, [&](const auto& blocks, Bytes& object) {
-    return append_columns(rows, blocks, Derived::kAll, object, helpers);
+    return append_columns(rows, blocks, kStoredFormat, false, object, helpers);
   });
 }
 
 EncodedSegment encode_bare_segment(const Table& rows, ThreadPool* helpers, Bytes room) {
   return encode_with(rows, std::move(room), kStoredFormat, [&](const auto& blocks, Bytes& object) {
-    return append_columns(rows, blocks, Derived::kNothing, object, helpers);
+    return append_columns(rows, blocks, kStoredFormat, true, object, helpers);
   });
 }
 
-EncodedSegment encode_segment_without_bands(const Table& rows, ThreadPool* helpers, Bytes room) {
+EncodedSegment encode_segment_for_level8(const Table& rows, ThreadPool* helpers, Bytes room) {
   return encode_with(rows, std::move(room), kColumnFormat, [&](const auto& blocks, Bytes& object) {
-    return append_columns(rows, blocks, Derived::kAllButBands, object, helpers);
+    return append_columns(rows, blocks, kColumnFormat, false, object, helpers);
   });
 }
 

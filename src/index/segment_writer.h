@@ -19,8 +19,7 @@ EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers = nullptr, 
 // The same, without skims or presences. For the parts of friends, which have no times.
 EncodedSegment encode_bare_segment(const Table& rows, ThreadPool* helpers = nullptr, Bytes room = {});
 // The same in stored format 7, for as long as release 0.9.0 may read it.
-EncodedSegment encode_segment_without_bands(const Table& rows, ThreadPool* helpers = nullptr,
-                                            Bytes room = {});
+EncodedSegment encode_segment_for_level8(const Table& rows, ThreadPool* helpers = nullptr, Bytes room = {});
 // The same in stored format 3, for as long as release 0.8.0 may read it.
 EncodedSegment encode_old_segment(const Table& rows, ThreadPool* helpers = nullptr, Bytes room = {});
 

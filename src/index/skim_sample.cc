@@ -399,6 +399,24 @@ std::vector<RareBits> find_rare_bits(const RowSample& sample, std::span<const Va
   return found;
 }
 
+std::vector<SparseColumns> find_sparse_columns(const RowSample& sample, std::span<const ValueLimits> bounds,
+                                               double most_share) {
+  std::map<std::vector<uint32_t>, Box> by_rows;
+  const auto sampled = static_cast<double>(sample.all.size());
+  for (const uint32_t column : varying_columns(sample, bounds)) {
+    if (!is_float(sample.segment.columns[column].field.type)) continue;
+    std::vector<uint32_t> rows;
+    for (const auto [row, value] : std::views::zip(sample.all, sample.values(column, sample.all)))
+      if (value != 0 && value != -INFINITY) rows.push_back(row);
+    if (static_cast<double>(rows.size()) <= most_share * sampled)
+      by_rows[std::move(rows)].push_back({.low = 0, .high = 0, .column = column});
+  }
+  std::vector<SparseColumns> found;
+  for (auto& [rows, blank] : by_rows)
+    found.emplace_back(std::move(blank), static_cast<double>(rows.size()) / sampled);
+  return found;
+}
+
 uint32_t find_key(const RowSample& sample, const SizeLadder& ladder) {
   std::vector<uint32_t> earlier, later;
   std::vector<uint8_t> levels;  // Of the later.

@@ -94,6 +94,15 @@ struct RareBits {
 std::vector<RareBits> find_rare_bits(const RowSample& sample, std::span<const ValueLimits> bounds,
                                      std::span<const SizeLadder> ladders);
 
+// Columns of floats that are 0 or NaN in all but the same few rows, such as a track's direction.
+struct SparseColumns {
+  Box blank;
+  double share;  // Of the rows outside it.
+};
+
+std::vector<SparseColumns> find_sparse_columns(const RowSample& sample, std::span<const ValueLimits> bounds,
+                                               double most_share);
+
 // A column of few values, such as a module, that is equal in large events which come together.
 uint32_t find_key(const RowSample& sample, const SizeLadder& ladder);
 

@@ -76,7 +76,7 @@ std::vector<EncodedSegment> encode_segments(const Context& context, Table& event
   const bool is_upgraded = may_use(context.catalog.view(), kLevel9);
   const std::function<Encoder> chosen = encoder       ? encoder
                                         : is_upgraded ? context.options.encode
-                                                      : encode_segment_without_bands;
+                                                      : encode_segment_for_level8;
   std::vector<EncodedSegment> segments;
   const auto encode = [&](Table& rows) {
     if (rows.columns.back().field.name != kAddress) rows.columns.push_back({bare_schema().back()});

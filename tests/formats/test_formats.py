@@ -37,7 +37,7 @@ def stored(request, tmp_path_factory):
 
 
 def test_there_is_a_fixture_for_each_format():
-    assert [archive.name for archive in ARCHIVES] == [f"format-{number}.tar.xz" for number in range(1, 8)]
+    assert [archive.name for archive in ARCHIVES] == [f"format-{number}.tar.xz" for number in range(1, 9)]
 
 
 def test_every_snapshot_has_its_runs_rows_and_records(stored):
@@ -130,8 +130,11 @@ def test_it_reaches_this_release_and_its_segments_are_converted(archive, tmp_pat
     with Stored(archive, tmp_path).running() as stored:
         db = stored.cluster.connect()
         db.snapshot()  # It waits for the recovery.
-        assert db.status()["upgrade"]["next"] == corrow.__version__
-        db.action("finalise", release=corrow.__version__)
+        if stored.format == 7:  # The release before must still read all.
+            assert db.status()["upgrade"]["to_convert"]["segments"] == total(db, "rows_converted") == 0
+        if stored.format < 8:
+            assert db.status()["upgrade"]["next"] == corrow.__version__
+            db.action("finalise", release=corrow.__version__)
         assert db.status()["upgrade"]["finalised"] == corrow.__version__
         eventually(lambda: db.status()["upgrade"]["to_convert"] == {"segments": 0, "rows": 0})
         assert (total(db, "rows_converted") > 0) == (stored.format < 8)

@@ -49,29 +49,29 @@ std::vector<expr::Expression> with_lengths_limited(std::vector<expr::Expression>
     auto has_length = [&](this auto self, const expr::NodePtr& node) -> bool {
       return is_length(node) || std::ranges::any_of(node->operands, self);
     };
+    bool was_used = false;
     for (expr::Expression& other : conjuncts) {
       if (&other == &conjuncts[place] || !has_length(other.shared_root())) continue;
+      was_used = true;
       other = expr::with_parts_replaced(other, [&](const expr::Expression& part) {
         return !is_length(part.shared_root())
                    ? std::nullopt
                    : std::optional(expr::Expression::of(kMin, {part, expr::Expression(test.operands[1])}));
       });
     }
-    break;
+    if (was_used) break;
   }
   return conjuncts;
 }
 
 // The limit on `r` that follows from those on `rho` and `z`.
 std::optional<expr::Expression> sphere_around_cylinder(const expr::Expression& cut) {
-  if (!cut.reads(expr::Source::kRho)) return std::nullopt;
-  double square = 0;
-  for (const expr::Input& input : {expr::Input{expr::Source::kRho}, expr::Input::column("z")}) {
-    const expr::ValueSet values = implied(cut, input);
-    const auto [low, high] = values.hull();
-    square += values.nan ? INFINITY : std::pow(input.name.empty() ? high : std::max(-low, high), 2);
-  }
-  if (!(square < INFINITY)) return std::nullopt;
+  const expr::ValueSet z = implied(cut, expr::Input::column("z"));
+  const double height = std::max(-z.hull().low, z.hull().high);
+  if (z.nan || !std::isfinite(height)) return std::nullopt;
+  const expr::Estimate rho = proved_values(cut, {expr::Source::kRho}, {});
+  const double square = rho.range.high * rho.range.high + height * height;
+  if (rho.nan || !(square < INFINITY)) return std::nullopt;
   constexpr double kRounding = 1e-9;
   const auto radius = expr::Number::of(std::sqrt(square) * (1 + kRounding) + kRounding);
   return expr::Expression::of(expr::Op::kLessEqual,

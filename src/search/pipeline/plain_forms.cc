@@ -137,7 +137,11 @@ void add_limits(const Expression& test, MemberLimits& limits, Subject member, st
   std::erase_if(own, [&](const Input& input) { return !can_take_limits(input) || input.subject != member; });
   if (own.empty()) return;
   const expr::Assumptions known = limits.of(estimator.inputs());
-  for (const auto& [input, values] : std::views::zip(own, implied_each(test, own, known))) {
+  for (auto [input, values] : std::views::zip(own, implied_each(test, own, known))) {
+    if (values.nan && input.source != Source::kColumn) {  // The test may not name it, as of a midpoint.
+      const expr::Estimate proved = proved_values(test, input, known);
+      values = ValueSet::between(proved.range.low, proved.range.high, proved.nan);
+    }
     const auto [low, high] = values.hull();
     const Expression value = expression_of({.source = input.source, .name = input.name});
     const expr::Range before = known.contains(input) ? known.at(input).hull() : expr::Range{};

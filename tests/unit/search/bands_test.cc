@@ -106,15 +106,23 @@ TEST(Bands, ChangeNoAnswerAtTheirLimits) {
 
 TEST(Bands, BoundTheRowsThatAThresholdTestsHoweverWideTheRows) {
   Table rows = events_at_wall(0);
-  for (int added = 0; added < 5; ++added)
-    rows.columns.insert(rows.columns.end() - 1,
-                        {{std::format("unused{}", added), Type::kFloat64}, Bytes(8 * rows.rows, 0)});
+  Dice dice(0);
+  for (int added = 0; added < 12; ++added) {
+    Column shape{{std::format("shape{}", added), Type::kFloat64}, Bytes(8 * rows.rows, 0)};
+    for (double& value : shape.values<double>()) value = dice.between(0, 1);
+    rows.columns.insert(rows.columns.end() - 1, std::move(shape));
+  }
   TestSnapshot snapshot({rows}, [] { return SIZE_MAX; });
   for (double threshold = 0.45; threshold < 1.7; threshold *= 1.1) {
     const Tested tested = tested_by(snapshot, std::format("energy > {}", threshold));
     EXPECT_EQ(tested.in_all_rows, 0) << threshold;
     EXPECT_LE(tested.in_skims, 1.8 * tested.count) << threshold;
   }
+  // The bands leave out the last columns.
+  EXPECT_LT(snapshot.store().objects[0].size(), 1.5 * encode_bare_segment(rows).bytes.size());
+  const Json search = {{"prompt", "energy > 0.5 and shape11 < 0.5"}};
+  expect_same_rows(snapshot.search({{"search", search}}).rows,
+                   snapshot.search({{"search", search}, {"skims", false}}).rows);
 }
 
 TEST(Bands, AreSparedByAnUpperLimitOrAVolume) {
@@ -122,6 +130,37 @@ TEST(Bands, AreSparedByAnUpperLimitOrAVolume) {
   const int64_t all = tested_by(snapshot, "energy > 0.75").in_skims;
   for (const char* limit : {"energy < 1.1", "r < 5.5 m", "rho < 3.3 m and abs(z) < 4.4 m"})
     EXPECT_LT(tested_by(snapshot, std::format("energy > 0.75 and {}", limit)).in_skims, 0.65 * all) << limit;
+}
+
+TEST(Bands, AreSparedByAVolumeForTheMidpoint) {
+  TestSnapshot snapshot({events_at_wall(0)}, [] { return SIZE_MAX; });
+  auto tested = [&](const std::string& volume) {
+    const Json search = {{"prompt", "energy > 0.75"},
+                         {"delayed", "energy > 0.75"},
+                         {"window", {"1 s", "2 s"}},
+                         {"where", "distance < 400 mm" + volume}};
+    // A cut flow's members are never narrowed.
+    EXPECT_EQ(
+        snapshot.search({{"search", search}, {"output", "count"}}).report["count"],
+        snapshot.search({{"search", search}, {"output", "cut_flow"}, {"skims", false}}).report["count"]);
+    return snapshot.search({{"search", search}, {"output", "explain"}})
+        .report["explain"]["rows"]
+        .get<double>();
+  };
+  EXPECT_LT(tested(" and sqrt(((prompt.x + delayed.x) / 2)**2 + ((prompt.y + delayed.y) / 2)**2 + "
+                   "((prompt.z + delayed.z) / 2)**2) < 5.4 m"),
+            0.65 * tested(""));
+}
+
+TEST(Skims, HoldTheFewRowsThatHaveAValue) {
+  Table rows = events_at_wall(0);
+  Column direction{{"uz", Type::kFloat32}, Bytes(4 * rows.rows, 0)};
+  for (size_t row = 0; row < rows.rows; row += 211)
+    direction.values<float>()[row] = -static_cast<float>(row % 10) / 10;
+  rows.columns.insert(rows.columns.end() - 1, std::move(direction));
+  TestSnapshot snapshot({rows}, [] { return SIZE_MAX; });
+  const Tested tested = tested_by(snapshot, "uz < -0.15");
+  EXPECT_LT(tested.in_skims + tested.in_all_rows, 2 * tested.count);
 }
 
 TEST(Skims, ServeEachSideOfAnOr) {
