@@ -59,7 +59,7 @@ def _conversion(upgrade: Json) -> list[str]:
     if not left or not left["segments"]:
         return []
     amount = f"{left['rows']:,} rows in {left['segments']:,} segments"
-    return [f"Old format, slow to search: {amount}, still to convert"]
+    return [f"Old format, slower to search: {amount}, still to convert"]
 
 
 def _named(numbers: list[int]) -> str:
