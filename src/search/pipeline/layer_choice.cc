@@ -192,7 +192,7 @@ class LayerChooser::Prover {
   // if it has none there.
   LayerSet layers_of(size_t role, bool burst) {
     LayerSet best = by_one_cut(role, burst);
-    for (const auto [first, end] : demands_.roles[role].ors) {
+    for (const auto& [first, end] : demands_.roles[role].ors) {
       LayerSet all;
       for (size_t side = first; side < end && entries_in(all, index_) < entries_in(best, index_); ++side)
         for (const uint16_t layer : has_events(side) ? by_one_cut(side, burst) : LayerSet())

@@ -118,8 +118,9 @@ TEST(Bands, BoundTheRowsThatAThresholdTestsHoweverWideTheRows) {
     EXPECT_EQ(tested.in_all_rows, 0) << threshold;
     EXPECT_LE(tested.in_skims, 1.8 * tested.count) << threshold;
   }
-  // The bands leave out the last columns.
-  EXPECT_LT(snapshot.store().objects[0].size(), 1.5 * encode_bare_segment(rows).bytes.size());
+  const auto index = snapshot.cache().index(snapshot.timeline()->segments[0].stored);
+  const size_t band = std::ranges::find_if(index->skims.all, &SkimRule::is_band) - index->skims.all.begin();
+  EXPECT_EQ(index->layers.at(band + 1).columns[rows.columns.size() - 2].length, 0) << "It has the last shape";
   const Json search = {{"prompt", "energy > 0.5 and shape11 < 0.5"}};
   expect_same_rows(snapshot.search({{"search", search}}).rows,
                    snapshot.search({{"search", search}, {"skims", false}}).rows);
