@@ -47,6 +47,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 
 - [columns](decisions/columns.md): exact values by column, stored format 7.
 - [exact-skims](decisions/exact-skims.md): skims that hold exact values, and their proof.
+- [bands-by-rank](decisions/bands-by-rank.md): bands bound the rows that a role tests, and a scan merges several layers.
 - [room-of-skims](decisions/room-of-skims.md): which skims of pairs get the room.
 - [main-size](decisions/main-size.md): the column named `energy` is the one that skims of pairs go by.
 - [shadows](decisions/shadows.md): short skims of the pairs that follow no muon, and where a standard search spends its time.
