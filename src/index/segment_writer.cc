@@ -69,15 +69,19 @@ void write_parts(std::span<Part> parts, Bytes& object, ThreadPool* helpers) {
   object.resize(end);
 }
 
-// Makes `object` as long as these layers may be, without clearing it.
-void make_room(const Table& table, std::span<const Footer::Layer> layers, Bytes& object,
-               ThreadPool* helpers) {
+// Makes `object` as long as all rows and these skims may be, without clearing it.
+void make_room(const Table& table, const ChosenSkims& skims, Bytes& object, ThreadPool* helpers) {
   constexpr size_t kEntryBytes = 24;  // For each tile in a directory, at most.
-  size_t row_bytes = sizeof(uint32_t), most = 0;
-  for (const Column& column : table.columns) row_bytes += width(column.field.type);
-  for (const Footer::Layer& layer : layers)
-    most += layer.entries * row_bytes +
-            (layer.entries / kTileRows + 2) * kEntryBytes * (table.columns.size() + 1);
+  size_t most = 0;
+  auto add = [&](size_t entries, size_t bytes) {
+    most += entries * bytes + (entries / kTileRows + 2) * kEntryBytes;
+  };
+  for (const Column& column : table.columns) add(table.rows, width(column.field.type));
+  for (const auto& [rows, stored] : std::views::zip(skims.rows, skims.columns)) {
+    add(rows.size(), sizeof(uint32_t));
+    for (const auto& [column, is_stored] : std::views::zip(table.columns, stored))
+      if (is_stored) add(rows.size(), width(column.field.type));
+  }
   if (most > UINT32_MAX)
     fail(Fault::kInput, "a segment of {} columns would exceed 4 GiB: lower segment_rows",
          table.columns.size());
@@ -163,7 +167,7 @@ Address append_columns(const Table& table, std::span<const BlockBounds> blocks, 
       parts.emplace_back([&own] { return Bytes(own.writer.directory.stored_bytes(), 0); });
     }
   }
-  make_room(table, footer.layers, object, helpers);
+  make_room(table, skims, object, helpers);
   write_parts(parts, object, helpers);
   for (Written& own : columns) *own.place = own.writer.directory.finish(object, parts[own.last_part].offset);
   if (!presences.empty()) footer.presences = append_piece(presences, object);
