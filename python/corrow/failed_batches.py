@@ -1,13 +1,13 @@
 """Which of a live writer's failed batches a later one leaves out. Their time must not count as recorded."""
 
 from contextlib import suppress
-from dataclasses import dataclass
-from functools import reduce
+from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from corrow.errors import InputError
 from corrow.wire import Json
 
 _SAMPLE_ROWS = 16
@@ -19,46 +19,56 @@ class Failed:
 
     until: int
     end: int  # After its events too, as far as the client knows their times.
-    sample: pa.Table  # Of the columns by which its events are known again.
+    # Its first and its last rows, from either end inwards, in the columns by which they are known again.
+    head: pa.Table
+    tail: pa.Table
 
     @staticmethod
     def of(request: Json, pieces: list[pa.RecordBatch]) -> "Failed":
         until, tables = request["until"], [pa.table(piece) for piece in pieces if len(piece)]
         if not tables:
-            return Failed(until, until, pa.table({}))
+            return Failed(until, until, pa.table({}), pa.table({}))
         rows = pa.concat_tables(each for each in tables if each.schema == tables[0].schema)
         has_times = "time" in rows.column_names and not request.get("set")
         rows = rows.select(["time"] if has_times else [name for name in rows.column_names if name != "raw"])
-        last = pc.max(rows["time"]).as_py() if has_times and rows["time"].type == pa.int64() else None
-        places = np.linspace(0, len(rows) - 1, min(len(rows), _SAMPLE_ROWS)).astype(np.int64)
-        return Failed(
-            until, until if last is None else min(max(until, last + 1), 2**63 - 1), rows.take(places)
-        )
+        end = until
+        if has_times and rows["time"].type == pa.int64() and not rows["time"].null_count:
+            rows = rows.sort_by("time")
+            end = min(max(until, rows["time"][-1].as_py() + 1), 2**63 - 1)
+        places = np.arange(min(len(rows), _SAMPLE_ROWS))
+        return Failed(until, end, rows.take(places), rows.take(len(rows) - 1 - places))
 
-    def is_brought_by(self, until: int, pieces: list[pa.RecordBatch]) -> bool:
-        return any(until == self.until or self._shares_a_row(piece) for piece in pieces if len(piece))
 
-    def _shares_a_row(self, piece: pa.RecordBatch) -> bool:
-        names = [name for name in self.sample.column_names if name in piece.column_names]
+def _brings(sample: pa.Table, pieces: list[pa.RecordBatch]) -> bool:
+    """Whether they have its outermost row, or else half of its rows, since that one may have been mended."""
+    found = np.zeros(len(sample), bool)
+    for piece in pieces:
         with suppress(pa.ArrowException):  # Values of types that can't be compared are not the same.
-            found = [pc.is_in(piece[name], self.sample[name].combine_chunks()) for name in names]
-            return bool(found and pc.any(reduce(pc.and_, found)).as_py())
-        return False
+            names = [name for name in sample.column_names if name in piece.column_names]
+            if same := [pc.is_in(sample[name], piece[name]).to_numpy() for name in names]:
+                found |= np.all(same, axis=0)
+    return bool(len(found) and (found[0] or found.mean() >= 0.5))
 
 
 def left_out(
     failed: list[Failed], until: int, pieces: list[pa.RecordBatch]
 ) -> tuple[int | None, list[Failed]]:
     """The end of those that a new batch leaves out, and those that a later one may yet bring or leave out."""
-    brought = [each.is_brought_by(until, pieces) for each in failed]
-    ends, later = [], []
-    for place, each in enumerate(failed):
-        if brought[place]:
-            continue
-        if any(brought) and not any(brought[place:]) and each.end > until:
+    if not any(map(len, pieces)):  # Only events show that an end was too late.
+        return max((each.end for each in failed), default=None), [each for each in failed if each.end > until]
+    ends, later, first = [], [], None
+    for each in failed:
+        if each.until == until or _brings(each.head, pieces):
+            first = first or each
+            if each.until > until and not _brings(each.tail, pieces):
+                later.append(replace(each, head=each.tail))
+        elif first is None:
+            ends.append(each.end)
+        elif each.end > until:
             later.append(each)
-            continue
-        ends.append(each.end)
-        if each.end > until and not any(map(len, pieces)):  # Only events show that an end was too late.
-            later.append(each)
+        elif each.end > first.end:
+            raise InputError(
+                f"this batch brings the failed one until {first.until}, but leaves out the one until "
+                f"{each.until}, whose time would count as recorded: append the events before and after that apart"
+            )
     return max(ends, default=None), later

@@ -44,17 +44,21 @@ void require_no_outgrown_node(const CatalogView& view, Transport& transport) {
 
 void notice_stopped_cluster(Catalog& catalog, Transport& transport, std::span<const NodeId> voters) {
   const Release& own = this_release();
-  const CatalogView view = catalog.view();
-  const auto levels = view.get<cluster::Levels>(std::string(Kv::kLevelKey));
-  if (!levels || levels->in_force() >= own.oldest) return;
   std::vector<cluster::Process> processes;
   std::map<NodeId, std::future<Reply>> asked;
-  view.scan<cluster::Member>(cluster::kMemberPrefix, [&](std::string_view key, const auto& member) {
-    if (member->removed()) return;
-    const auto node = leading_number<NodeId>(key.substr(cluster::kMemberPrefix.size()));
-    processes.push_back({node, member->incarnation()});
-    asked[node] = transport.start_call(node, kReleaseMethod, {}, kTimeout);
-  });
+  Kv::Revision seen = 0;
+  {
+    const CatalogView view = catalog.view();
+    const auto levels = view.get<cluster::Levels>(std::string(Kv::kLevelKey));
+    if (!levels || levels->in_force() >= own.oldest) return;
+    seen = view.revision();
+    view.scan<cluster::Member>(cluster::kMemberPrefix, [&](std::string_view key, const auto& member) {
+      if (member->removed()) return;
+      const auto node = leading_number<NodeId>(key.substr(cluster::kMemberPrefix.size()));
+      processes.push_back({node, member->incarnation()});
+      asked[node] = transport.start_call(node, kReleaseMethod, {}, kTimeout);
+    });
+  }
   size_t upgraded_voters = 0;
   for (auto& [node, call] : asked) {
     const Reply reply = call.get();
@@ -62,8 +66,7 @@ void notice_stopped_cluster(Catalog& catalog, Transport& transport, std::span<co
     if (Json::parse(*reply)["level"] < own.level) return;
     upgraded_voters += std::ranges::contains(voters, node) ? 1 : 0;
   }
-  if (cluster::is_majority(upgraded_voters, voters.size()))
-    cluster::mark_down(catalog, processes, view.revision());
+  if (cluster::is_majority(upgraded_voters, voters.size())) cluster::mark_down(catalog, processes, seen);
 }
 
 ReleaseSurvey::ReleaseSurvey(Transport& transport, const Directory& directory) {

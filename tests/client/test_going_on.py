@@ -314,3 +314,40 @@ def test_a_delayed_vouch_does_not_cover_a_later_version(db, monkeypatch):
     with pytest.raises(corrow.ConflictError, match="run 1 has changed"):
         db.vouch(1, since=1)
     assert db.vouch(1, since=2) == [1]
+
+
+def seconds(*numbers):
+    return pa.concat_tables(pa.table(second(number)[0]) for number in numbers), second(numbers[-1])[1]
+
+
+def test_a_batch_that_is_dropped_for_an_event_of_the_next_is_off(db):
+    with db.open_run(1) as run:
+        run.append(*second(0))
+        with pytest.raises(corrow.InputError):
+            run.append(seconds(1, 2)[0].slice(0, 11), second(1)[1])
+        run.append(*second(2))
+    assert events_and_seconds(db) == (20, 2)
+
+
+def test_a_batch_may_not_span_one_that_it_leaves_out(db):
+    with db.open_run(1) as run:
+        run.append(*second(0))
+        for number in 1, 2:
+            with pytest.raises(corrow.InputError):
+                run.append(*seconds(number, number))
+        with pytest.raises(corrow.InputError, match="append the events before and after that apart"):
+            run.append(*seconds(1, 3))
+        run.append(*second(1))
+        run.append(*second(3))
+    assert events_and_seconds(db) == (30, 3)
+
+
+@pytest.mark.parametrize("rest", [[2, 3], [3]])
+def test_a_failed_batch_may_come_again_in_part(db, rest):
+    with db.open_run(1) as run:
+        run.append(*second(0), since=T0)
+        with pytest.raises(corrow.InputError):
+            run.append(*seconds(1, 1, 2, 2))
+        for number in 1, *rest:
+            run.append(*second(number))
+    assert sum(end - start for start, end in db.runs()[0]["recorded"]) == (2 + len(rest)) * 1000 * MS
