@@ -69,6 +69,7 @@ def left_out(
         elif each.end > first.end:
             raise InputError(
                 f"this batch brings the failed one until {first.until}, but leaves out the one until "
-                f"{each.until}, whose time would count as recorded: append the events before and after that apart"
+                f"{each.until}, whose time would count as recorded: "
+                "append the events before and after that apart"
             )
     return max(ends, default=None), later
