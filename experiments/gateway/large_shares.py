@@ -18,7 +18,7 @@ from corrow.wire import Call, encode
 
 from bench.harness import processes, setup
 from bench.harness.readings import Reading
-from bench.stragglers import ENDLESS, OFF_TIME, SECOND, Observatory, events, gateways_of, open_loop
+from bench.stragglers import ENDLESS, OFF_TIME, SECOND, Observatory, events, gateways_of, meanwhile, open_loop
 
 KINDS = {
     "usual": OFF_TIME | {"window": ["1 s", "10 s"]},
@@ -76,6 +76,14 @@ def main():
             except RetryableError:
                 refused[kind] += 1
 
+        live = cluster.connect("live").open_run(1)
+
+        def append():
+            began, at = now(), time.time_ns()
+            live.append({"event": [at], "time": [at]}, at + 1)
+            answers["append"].append((began, now()))
+            time.sleep(0.2)
+
         for kind in [*KINDS, "usual", "usual", "usual"]:
             began, used = now(), processes.cpu_seconds(cluster)
             ask(kind)
@@ -92,7 +100,7 @@ def main():
             answers.clear()
             refused.clear()
             before, used, start = Reading.of(admin), processes.cpu_seconds(cluster), now()
-            with ThreadPoolExecutor() as pool:
+            with meanwhile(append), ThreadPoolExecutor() as pool:
                 list(
                     pool.map(
                         lambda k, r: open_loop(lambda: ask(k), r, options.seconds), rates, rates.values()

@@ -13,6 +13,11 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr Seconds kMemory = 1s;
+// A user who takes more than this share of the node's cores counts as keeping it busy.
+constexpr double kBusyShare = 0.1;
+constexpr double kLeastBusyCores = 0.25;
+// What is left of the cheapest search after a few times kMemory.
+constexpr Seconds kLeastUsage = 10us;
 // A user who has more calls than this on the node at once floods it. But where the calls of many queue, any
 // script has that many, and it takes half as many as all the analysts have.
 constexpr size_t kMostAnalystCalls = 8;
@@ -31,6 +36,8 @@ constexpr Duration kLongestTurn = 2s;
 thread_local int own_niceness = 0;
 
 }  // namespace
+
+Scheduler::FairQueue::FairQueue(unsigned cores) : cores_(cores), all_usage_(kMemory) {}
 
 void Scheduler::FairQueue::put(Queued queued) {
   usage_.try_emplace(queued.user, kMemory);
@@ -53,7 +60,19 @@ Scheduler::Queued Scheduler::FairQueue::take() {
 }
 
 void Scheduler::FairQueue::charge(const std::string& user, Duration work) {
-  usage_.try_emplace(user, kMemory).first->second.add(work, Clock::now());
+  const auto now = Clock::now();
+  usage_.try_emplace(user, kMemory).first->second.add(work, now);
+  all_usage_.add(work, now);
+}
+
+bool Scheduler::FairQueue::crowds_others(const std::string& user) const {
+  const auto found = usage_.find(user);
+  if (found == usage_.end()) return false;
+  const auto now = Clock::now();
+  const Seconds own = found->second.at(now);
+  const Seconds others = all_usage_.at(now) - own;
+  return own > std::max(kBusyShare * cores_, kLeastBusyCores) * kMemory && own > others &&
+         others > kLeastUsage;
 }
 
 // A unit that has given way is queued as a stand-in, which lends it a turn: that holds a thread of the
@@ -137,7 +156,8 @@ void Scheduler::queue(Queued queued, std::unique_lock<std::mutex>& lock) {
   Priority priority = kLow;
   if (!is_dear(queued.rank.size) && floods(queued.user)) {
     floods_.put(std::move(queued));
-  } else if (is_dear(queued.rank.size) || own_niceness == kNiceness[kLow]) {
+  } else if (is_dear(queued.rank.size) || cheap_.crowds_others(queued.user) ||
+             own_niceness == kNiceness[kLow]) {
     // A thread that one of low priority started would inherit that, and could not raise it.
     line_.push_back(std::move(queued));
   } else {
@@ -201,8 +221,8 @@ void Scheduler::run_next(Priority priority) {
 
 void Scheduler::run_here_if_idle(const std::string& user, const Rank& rank, Unit unit) {
   std::unique_lock lock(mutex_);
-  if (running_here_ >= cores_ || is_dear(rank.size) || floods(user) || !may_start(rank) ||
-      (!cheap_.empty() && due(cheap_.next().rank) <= due(rank))) {
+  if (running_here_ >= cores_ || is_dear(rank.size) || floods(user) || cheap_.crowds_others(user) ||
+      !may_start(rank) || (!cheap_.empty() && due(cheap_.next().rank) <= due(rank))) {
     return;
   }
   ++running_here_;
@@ -231,7 +251,9 @@ void Scheduler::settle(Turn& turn, std::unique_lock<std::mutex>& lock) {
   lock.lock();
   const auto now = Clock::now();
   paces_[turn.priority].note_work(work, waited, now);
-  if (!is_dear(turn.rank.size)) (turn.priority == kHigh ? cheap_ : floods_).charge(turn.user, work);
+  if (!is_dear(turn.rank.size)) {
+    for (FairQueue* queue : {&cheap_, &floods_}) queue->charge(turn.user, work);
+  }
   if (turn.loan) return;  // The lender counts as running.
   paces_[turn.priority].count_units(-1, now);
   if (turn.priority == kLow) {

@@ -17,7 +17,7 @@ namespace corrow {
 // Of cheap searches the smaller and the older go first, but a user's place slips back with the work that the
 // user has just had. Dear searches, and all those of a user who floods the node, run on a second set of
 // threads, at a low priority in the kernel. Dear ones stand in a line, whose head gets every thread that it
-// can use, so they end one after another.
+// can use, so they end one after another. The cheap searches of a user who crowds others out go to that head.
 //
 // No unit starts beside far cheaper work that needs the cores, since a priority keeps neither a disk free nor
 // a core's caches. But that wait is bounded, so nothing stands still.
@@ -72,13 +72,15 @@ class Scheduler {
   // Units by when they are due, and by what their users have lately had.
   class FairQueue {
    public:
-    explicit FairQueue(unsigned cores) : cores_(cores) {}
+    explicit FairQueue(unsigned cores);
 
     bool empty() const { return units_.empty(); }
     void put(Queued queued);
     const Queued& next() const { return next_user()->second.begin()->second; }
     Queued take();
     void charge(const std::string& user, Duration work);
+    // Whether the user keeps the node busy, and has lately had more of it than all others together.
+    bool crowds_others(const std::string& user) const;
 
    private:
     using ByUser = std::map<std::string, std::multimap<Clock::time_point, Queued>>;
@@ -87,6 +89,7 @@ class Scheduler {
     const unsigned cores_;
     ByUser units_;
     std::map<std::string, Fading> usage_;
+    Fading all_usage_;
   };
 
   class Loan;

@@ -178,6 +178,21 @@ TEST_P(Endless, OthersGetTurnsInTheLineAndAStoppedUnitNeedsNone) {
   release_.count_down();
 }
 
+TEST(Scheduler, ABusyUserLosesThePriorityOnlyBesideOthers) {
+  static thread_local Duration worked;
+  Scheduler scheduler(1, no_calls, [] { return worked; });
+  auto runs_at_once = [&](const std::string& user, Duration work) {
+    bool ran = false;
+    scheduler.run_here_if_idle(user, {}, [&] { worked += work, ran = true; });
+    return ran;
+  };
+  EXPECT_TRUE(runs_at_once("script", 1h));
+  EXPECT_TRUE(runs_at_once("script", 1h));
+  EXPECT_TRUE(runs_at_once("analyst", 1min));
+  EXPECT_FALSE(runs_at_once("script", 1h));
+  EXPECT_TRUE(runs_at_once("analyst", 1min));
+}
+
 TEST(Scheduler, WaitingDoesNotUseUpTheFirstTurn) {
   Scheduler(1, no_calls).post("analyst", {}, [] {
     std::this_thread::sleep_for(2 * kShortWork);
