@@ -87,6 +87,10 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 - [`why` refused arithmetic on a near's columns](b48-why-with-sums.md)
 - [A run without members needed their columns](b49-columns-outside-scopes.md)
 
+### Overload
+
+[dear-searches-shut-the-door](dear-searches-shut-the-door.md)
+
 ### The client
 
 - [A watch lost a late pair in an outage](b42-watch-loses-late-pairs.md)

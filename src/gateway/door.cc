@@ -15,9 +15,10 @@ constexpr size_t kMostUnanswered = 100;
 // For a search whose user has others under way. For the rest it is twice that.
 constexpr Duration kLongestWait = 500ms;
 constexpr Duration kLongestPause = 20s;  // Between a client's tries.
-// A search may also wait so many times its size, but not until it would go ahead of far cheaper ones.
-constexpr int kWaitForSize = 8;
-constexpr Duration kLongestWaitForSize = 4s;
+// A search may also wait so many times as long as it takes, since such queues come by chance at half the
+// capacity. But it may not wait until it would go ahead of far cheaper ones.
+constexpr int kWaitForWork = 16;
+constexpr Duration kLongestWaitForWork = 4s;
 // A waiting search holds a thread on each node. Some places beyond these are kept for users who have none.
 constexpr size_t kShareOfLine = 64;
 constexpr size_t kLongestLine = 128;
@@ -34,7 +35,7 @@ size_t Door::join_line(const std::string& user) {
                   all, own, user));
 }
 
-Admission::Ticket Door::let_in(const std::string& user, Duration size,
+Admission::Ticket Door::let_in(const std::string& user, Duration takes,
                                std::span<const Paces::Outlook> outlooks,
                                const std::function<std::vector<Holders>()>& holders) {
   const size_t own = std::max(backlog_.count(user), unanswered_.count(user));
@@ -43,7 +44,7 @@ Admission::Ticket Door::let_in(const std::string& user, Duration size,
     fail(Fault::kRetry, "user '{}' already has {} searches under way", user, own);
   }
   const Duration longest = std::max(longest_wait(user, own > 0),
-                                    std::min(kWaitForSize * size / (own > 0 ? 2 : 1), kLongestWaitForSize));
+                                    std::min(kWaitForWork * takes / (own > 0 ? 2 : 1), kLongestWaitForWork));
   auto is_full = [&](NodeId node) { return node < outlooks.size() && outlooks[node].wait >= longest; };
   auto are_full = [&](const Holders& some) { return !some.empty() && std::ranges::all_of(some, is_full); };
   const size_t full = std::ranges::count_if(std::views::iota(NodeId{0}, NodeId(outlooks.size())), is_full);

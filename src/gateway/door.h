@@ -23,10 +23,11 @@ class Door {
   // Throws Overloaded if that is full.
   size_t join_line(const std::string& user);
 
-  // For a cheap search. Keep the ticket until the search has a first result, or proves dear. Throws kRetry if
-  // the user has a full share, and Overloaded if the cluster has. `holders` gives those of the search's
-  // slices. That takes a plan, so it is asked only where some nodes are full and most are not.
-  Admission::Ticket let_in(const std::string& user, Duration size, std::span<const Paces::Outlook> outlooks,
+  // For a cheap search, which `takes` a node so long. Keep the ticket until the search has a first result, or
+  // proves dear. Throws kRetry if the user has a full share, and Overloaded if the cluster has. `holders`
+  // gives those of the search's slices. That takes a plan, so it is asked only where some nodes are full and
+  // most are not.
+  Admission::Ticket let_in(const std::string& user, Duration takes, std::span<const Paces::Outlook> outlooks,
                            const std::function<std::vector<Holders>()>& holders);
 
  private:

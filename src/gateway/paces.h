@@ -46,6 +46,7 @@ class Paces {
   void compare(std::span<const Showing> showings, Clock::time_point now = Clock::now());
   void adopt(Costs costs, Clock::time_point now = Clock::now());
 
+  float own_stretch() const { return own_().stretch; }
   void hear(std::span<const Word> words, Clock::time_point now = Clock::now());
   // For a call in that lane, by node.
   std::vector<Outlook> outlook(size_t lane, const cluster::Roster& roster,

@@ -354,7 +354,7 @@ Admission::Ticket Searches::let_in(const std::string& user, uint64_t shape,
   context_.peers.health().excuse_silence(2 * on_the_way);
   auto outlooks = paces_.outlook_of_new(user, lane_of(size), *context_.roster());
   for (Paces::Outlook& outlook : outlooks) outlook.wait += on_the_way;
-  return door_.let_in(user, size, outlooks, holders);
+  return door_.let_in(user, duration_cast<Duration>(size * paces_.own_stretch()), outlooks, holders);
 }
 
 std::vector<Holders> Searches::holders_of(const Json& request,

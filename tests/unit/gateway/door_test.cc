@@ -24,7 +24,8 @@ class DoorTest : public testing::Test {
     try {
       const Duration size = forecast.size(user, shape);
       const auto outlooks = paces.outlook_of_new(user, lane_of(size), roster, now);
-      tickets.push_back(door.let_in(user, size, outlooks, [this] { return ++plans, holders; }));
+      tickets.push_back(door.let_in(user, duration_cast<Duration>(size * stretch), outlooks,
+                                    [this] { return ++plans, holders; }));
       return kLetIn;
     } catch (const Overloaded&) {
       return kOverloaded;
@@ -73,9 +74,9 @@ TEST_F(DoorTest, ABurstIsBoundedBeforeAnyOfItReachesTheNodes) {
 TEST_F(DoorTest, TheRoomThatOneSearchTakesIsNotGivenToThoseWhoAskNext) {
   for (NodeId node = 1; node < 6; ++node) hear(node, 0s);
   for (int user = 0; user < 50; ++user) {
-    if (knock(std::to_string(user)) == kLetIn) queue(1, 120ms);
+    if (knock(std::to_string(user)) == kLetIn) queue(1, 400ms);
   }
-  EXPECT_EQ(tickets.size(), 9);
+  EXPECT_EQ(tickets.size(), 10);
 }
 
 TEST_F(DoorTest, OtherGatewaysSearchesCountAndUsersWithNoneComeFirst) {
@@ -163,7 +164,7 @@ TEST_F(DoorTest, OneUsersFloodShutsNobodyElseOut) {
 
 TEST_F(DoorTest, DearerSearchesWaitLongerButAreRefusedWhileCheapOnesGetIn) {
   forecast.learn("someone", shape_of_text("event in (1, 2)"), 2ms);
-  queue(8, 200ms, -1h, 0s, shape_of_text("energy ** 1.1 > 2"));
+  queue(16, 200ms, -1h, 0s, shape_of_text("energy ** 1.1 > 2"));
   EXPECT_EQ(knock("first", shape_of_text("energy ** 0.95 > 12")), kOverloaded);
   EXPECT_EQ(knock("second", shape_of_text("event in (10, 20, 30)")), kLetIn);
   calls.pop_back();
