@@ -82,6 +82,8 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
   SliceReply finish() {
+    // Runners that still wait in the line keep the job's memory.
+    const std::shared_ptr<void> recall(nullptr, [this](void*) { ended_.request_stop(); });
     std::unique_lock lock(mutex_);
     await_pages(lock);
     while (most_runners_ == 0 && done_.empty() && !failure_) {
@@ -196,7 +198,7 @@ class Job : public std::enable_shared_from_this<Job> {
       ++runners_;
       scheduler_.post(
           call_.query.user, {effort_->size, call_.rank.began, call_.rank.place},
-          [job = shared_from_this()] { job->run_unit(); }, abandoned_);
+          [job = shared_from_this()] { job->run_unit(); }, ended_.get_token());
     }
   }
 
@@ -314,6 +316,7 @@ class Job : public std::enable_shared_from_this<Job> {
   const std::shared_ptr<Effort> effort_;
   const std::stop_token abandoned_;
   const std::shared_ptr<Meter> meter_;
+  std::stop_source ended_;
   size_t page_bytes_ = 0;
 
   // These are set while there is only one runner.

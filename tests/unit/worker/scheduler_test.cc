@@ -217,7 +217,7 @@ class Line : public testing::Test {
   ~Line() override { ended_.count_down(); }
 
   void post(char name, const Rank& rank, int units, const std::string& user = "ada",
-            std::stop_token stop = {}) {
+            const std::stop_token& stop = {}) {
     for (int unit = 0; unit < units; ++unit, ++posted_)
       scheduler_.post(user, rank, [=, this] { order_ += name, ran_.release(); }, stop);
   }
