@@ -114,9 +114,11 @@ class RuleChooser {
     if (main.levels() > 1) add_followers(main, no_muon_), add_unshaded(main, no_muon_);
 
     sort_proposals();
-    for (double left = kRoomOfShortest; Proposal& each : proposals_)
-      if (Claim::kPairs < each.claim && each.claim <= Claim::kLongOfFlags && (left -= each.room) >= 0)
-        each.claim = Claim::kShortest;
+    for (double left = kRoomOfShortest; Proposal& each : proposals_) {
+      if (each.claim <= Claim::kPairs || each.claim > Claim::kLongOfFlags) continue;
+      left -= each.room;
+      if (left >= 0) each.claim = Claim::kShortest;
+    }
     sort_proposals();
     double listed = 0;
     std::vector<Expected> expected;

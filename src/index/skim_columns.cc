@@ -40,9 +40,11 @@ StoredColumns SkimColumns::of_band(const Box& limits) const {
     if (std::cmp_less(number, kFirstSelectionColumn) || column.field.type == Type::kAddress ||
         positions.has_column(column))
       columns[number] = usual_[number];
-  for (size_t number = kFirstSelectionColumn, bytes = bytes_of(columns); number < columns.size(); ++number)
-    if (!columns[number] && (bytes += width(segment_.columns[number].field.type)) <= kMostBytesInBand)
-      columns[number] = true;
+  for (size_t number = kFirstSelectionColumn, bytes = bytes_of(columns); number < columns.size(); ++number) {
+    if (columns[number]) continue;
+    bytes += width(segment_.columns[number].field.type);
+    columns[number] = bytes <= kMostBytesInBand;
+  }
   return columns;
 }
 

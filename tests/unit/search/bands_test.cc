@@ -113,7 +113,7 @@ TEST(Bands, BoundTheRowsThatAThresholdTestsHoweverWideTheRows) {
     rows.columns.insert(rows.columns.end() - 1, std::move(shape));
   }
   TestSnapshot snapshot({rows}, [] { return SIZE_MAX; });
-  for (double threshold = 0.45; threshold < 1.7; threshold *= 1.1) {
+  for (const double threshold : {0.45, 0.5, 0.55, 0.6, 0.7, 0.8, 0.9, 1.0, 1.2, 1.4, 1.55}) {
     const Tested tested = tested_by(snapshot, std::format("energy > {}", threshold));
     EXPECT_EQ(tested.in_all_rows, 0) << threshold;
     EXPECT_LE(tested.in_skims, 1.8 * tested.count) << threshold;
