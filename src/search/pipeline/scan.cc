@@ -44,6 +44,32 @@ void list_ranges(const Indices& ends, size_t count, Indices& out) {
   out.resize(size);
 }
 
+// Appends the places of `rows`, numbered from `start`, in the order of the rows and with each row once. They
+// lie in one segment. It may overwrite them.
+void append_order(std::span<uint64_t> rows, uint32_t start, Indices& out) {
+  const auto [least, most] = kernels::extremes({reinterpret_cast<const int64_t*>(rows.data()), rows.size()});
+  const size_t before = out.size(), words = (most - least) / 64 + 1;
+  out.resize(before + rows.size());
+  uint32_t* const order = &out[before];
+  uint32_t count = 0;
+  if (words > 4 * rows.size()) {
+    for (size_t at = 0; at < rows.size(); ++at) rows[at] = (rows[at] - least) << 32 | (start + at);
+    hwy::VQSort(rows.data(), rows.size(), hwy::SortAscending());
+    for (uint64_t last = UINT64_MAX; const uint64_t key : rows) {
+      order[count] = static_cast<uint32_t>(key);
+      count += std::exchange(last, key >> 32) != key >> 32;
+    }
+  } else {  // A row's rank is the number of marks before its own.
+    std::vector<uint64_t> marks(words);
+    for (uint64_t& row : rows) row -= least, marks[row / 64] |= uint64_t{1} << row % 64;
+    Indices ranks(words);
+    for (size_t word = 0; word < words; ++word) ranks[word] = count, count += std::popcount(marks[word]);
+    for (uint32_t place = start; const uint64_t row : rows)
+      order[ranks[row / 64] + std::popcount(marks[row / 64] & ((uint64_t{1} << row % 64) - 1))] = place++;
+  }
+  out.resize(before + count);
+}
+
 // Gives the parts of a cut their columns for at most a block of entries. Each thread reuses one.
 class Binder {
  public:
@@ -188,10 +214,10 @@ void Scan::merge_branches() {
     if (const uint64_t row = branch.source_->row_of(branch.entry_); row < end)
       end = row, end_time = branch.time_;
   }
-  const uint64_t first = std::exchange(rows_.first, end);
+  rows_.first = end;
   time_ = std::max(time_, end_time);
 
-  std::vector<uint64_t> keys;  // Each event's row from `first` on, and then its place in `found_`.
+  std::vector<uint64_t> keys;  // Each event's row.
   const auto start = static_cast<uint32_t>(found_.entries.size());
   size_t lists = 0;
   for (Scan& branch : branches_) {
@@ -211,16 +237,8 @@ void Scan::merge_branches() {
     entries.erase(entries.begin(), later);
   }
   if (lists < 2) return;
-  for (size_t at = 0; at < keys.size(); ++at) keys[at] = (keys[at] - first) << 32 | (start + at);
-  hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
   order_.append_range(std::views::iota(ordered_, start));
-  size_t count = order_.size();
-  order_.resize(count + keys.size());
-  for (uint64_t last = UINT64_MAX; const uint64_t key : keys) {
-    order_[count] = static_cast<uint32_t>(key);
-    count += std::exchange(last, key >> 32) != key >> 32;
-  }
-  order_.resize(count);
+  append_order(keys, start, order_);
   ordered_ = found_.entries.size();
 }
 
