@@ -17,12 +17,9 @@ namespace {
 
 // A read costs as much as copying so many bytes between two tiles. See journal/decisions/columns.md.
 constexpr size_t kWidestGap = 4 << 10;
-// In tiles. Reads that follow each other grow from the first length to the second, and the end of each page
-// wastes half of one. See journal/decisions/floor.md.
-constexpr size_t kLeastGrowingRead = 4, kLongestGrownRead = 16;
+// In tiles. Reads that follow each other double up to this length. See journal/decisions/floor.md.
+constexpr size_t kLongestGrownRead = 16;
 constexpr size_t kLongestRead = kChunkTiles;
-
-constexpr size_t kDenseEntries = 4;  // In each tile. Only then are scattered entries read ahead.
 
 // Each role of a search passes over the same rows, so the latest reads are held, side by side in slabs.
 constexpr size_t kMostHeldBytes = 8 << 20;
@@ -172,6 +169,20 @@ class LayerReader::State {
     }
   }
 
+  void forget_earlier_than(Nanos time) {
+    if (slabs_.empty()) return;
+    const auto block = std::ranges::lower_bound(layer_.blocks, time, {}, &Footer::Layer::Block::last_time);
+    size_t entry = (block - layer_.blocks.begin()) * kBlockRows;
+    if (const auto& places = open(kTimeColumn).directory) {
+      const std::span starts = places->first_times();
+      const size_t begun = std::ranges::lower_bound(starts, time) - starts.begin();
+      entry = std::max(entry, (std::max<size_t>(begun, 1) - 1) * kTileRows);
+    }
+    forget_before(entry);
+  }
+
+  size_t held_bytes() const { return held_bytes_; }
+
   bool passes_through(size_t entry) { return !index_.old && !keeps(open(kTimeColumn), entry, 1); }
 
   void locate(size_t block, std::span<const Nanos> times, uint32_t* out) {
@@ -201,6 +212,8 @@ class LayerReader::State {
     Stretch values;
     std::vector<Read> reads;          // Ascending and disjoint.
     std::shared_ptr<Buffer> decoded;  // It is used again, unless it is still lent.
+    size_t streak_first = 0;          // The latest reads that followed each other had the tiles from this one
+    size_t streak_end = 0;            // to before this one.
   };
 
   bool is_implied(size_t column) const { return number_ == 0 && column == index_.schema.size(); }
@@ -327,13 +340,13 @@ class LayerReader::State {
   Lent read_in_passing(Open& own, size_t first_entry, size_t end_entry) {
     const size_t first = first_entry / kTileRows, end = parts_for(end_entry, kTileRows);
     const TileDirectory& places = directory(own);
-    const Read* read = &read_from(own, first, end, true);
+    const Read* read = &read_from(own, first, end);
     if (read->is_plain && end <= read->end) return {read->slab, read->of(places.place(first)).data()};
     if (const size_t bytes = (end_entry - first_entry) * own.width;
         own.decoded.use_count() != 1 || own.decoded->size() < bytes)
       own.decoded = std::make_shared<Buffer>(bytes);
     for (size_t tile = first; tile < end; ++tile) {
-      if (tile == read->end) read = &read_from(own, tile, end, true);
+      if (tile == read->end) read = &read_from(own, tile, end);
       decode_tile(places.tile(tile), read->of(places.place(tile)),
                   &own.decoded->as<char>()[(tile - first) * kTileRows * own.width]);
     }
@@ -354,7 +367,7 @@ class LayerReader::State {
         break;
       end = tile + 1;
     }
-    return read_from(own, first, end, count == entries.size() && count >= kDenseEntries * (end - first));
+    return read_from(own, first, end);
   }
 
   // Picks the first of the entries, as far as one read goes, and returns how many.
@@ -378,14 +391,13 @@ class LayerReader::State {
   }
 
   // One that has the first of these tiles, until the next call. No tile that is held is read again.
-  const Read& read_from(Open& own, size_t first, size_t end, bool reads_ahead) {
+  const Read& read_from(Open& own, size_t first, size_t end) {
     const auto next = first_read_beyond(own, first);
     if (next != own.reads.end() && next->first <= first) return *next;
     const TileDirectory& places = *own.directory;
-    if (reads_ahead && next != own.reads.begin() && next[-1].end == first &&
-        first - next[-1].first >= kLeastGrowingRead)
-      end = std::max(end, first + std::min(2 * (first - next[-1].first), kLongestGrownRead));
-    end = std::min(end, next == own.reads.end() ? places.tiles() : next->first);
+    if (first != own.streak_end) own.streak_first = first;
+    end = std::max(end, first + std::min(first - own.streak_first, kLongestGrownRead));
+    own.streak_end = end = std::min(end, next == own.reads.end() ? places.tiles() : next->first);
 
     const PiecePlace last = places.place(end - 1);
     const uint32_t start = places.place(first).offset;
@@ -465,6 +477,10 @@ uint32_t LayerReader::entries_before(Nanos time) { return state_->entries_before
 size_t LayerReader::bytes_since_forgetting() const { return state_->bytes_since_forgetting(); }
 
 void LayerReader::forget_before(uint32_t entry) { state_->forget_before(entry); }
+
+void LayerReader::forget_earlier_than(Nanos time) { state_->forget_earlier_than(time); }
+
+size_t LayerReader::held_bytes() const { return state_->held_bytes(); }
 
 bool LayerReader::passes_through(uint32_t entry) { return state_->passes_through(entry); }
 

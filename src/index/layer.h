@@ -69,7 +69,9 @@ class LayerReader {
 
   // Of what it has read in passing. That memory, which is still in the core's cache, serves the next reads.
   void forget_before(uint32_t entry);
+  void forget_earlier_than(Nanos time);
   size_t bytes_since_forgetting() const;
+  size_t held_bytes() const;
 
   bool passes_through(uint32_t entry);  // Its block.
   // Only if it does: entries_before() for times that never fall, but no further than the block's two ends. It

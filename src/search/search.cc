@@ -135,14 +135,17 @@ Search::PutTables Search::take_tables(Json& request, size_t most_rows) const {
   return tables.empty() ? PutTables() : std::move(tables);
 }
 
-Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const {
+Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cache,
+                 std::shared_ptr<Bookmark> bookmark) const {
   if (slice.from.prompt >= slice.end) return {Table::zeros(schema())};
   check(slice.end <= state_->plan.timeline->rows(), "a slice lies within its snapshot");
   const Timeline& timeline = *state_->plan.timeline;
   const Timeline::Segment& home = timeline.segments[timeline.segment_of(slice.from.prompt)];
   try {
-    Reader reader(state_->plan, cache, home, limits);
-    return state_->output->run(slice, limits, reader);
+    Reader reader(state_->plan, cache, home, limits, std::move(bookmark));
+    Page page = state_->output->run(slice, limits, reader);
+    if (page.resume && page.resume->prompt < slice.end) page.bookmark = reader.bookmark(page.resume->prompt);
+    return page;
   } catch (const SkimLost&) {
     Reader reader(state_->plan, cache, home, limits);
     reader.uses_skims = false;

@@ -29,10 +29,16 @@ struct Slice {
   uint64_t end = 0;
 };
 
+// What a page had open and had read ahead, which spares the page that resumes it both. It may not outlive its
+// search or its cache.
+struct Bookmark;
+size_t held_bytes(const Bookmark& bookmark);
+
 struct Page {
   Table rows;                    // In result order; none unless the search returns rows.
   std::vector<Increment> tally;  // A key may come many times.
   std::optional<Cursor> resume;  // Where the slice goes on, if it is not finished.
+  std::shared_ptr<Bookmark> bookmark;
 
   void count(uint64_t key, int64_t number) { tally.emplace_back(key, number); }
 };
@@ -97,7 +103,8 @@ class Search {
   PutTables take_tables(Json& request, size_t most_rows) const;
 
   // The same slice gives the same pairs on any node, however the rows are cut into segments.
-  Page run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const;
+  Page run(const Slice& slice, const PageLimits& limits, SegmentCache& cache,
+           std::shared_ptr<Bookmark> bookmark = nullptr) const;
 
   // Throws kInput if the sum of some pages' tallies shows that the answer is beyond a limit.
   void check_so_far(const Tally& total) const;

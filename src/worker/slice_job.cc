@@ -160,6 +160,7 @@ class Job : public std::enable_shared_from_this<Job> {
     }
     closed_ = true;
     rested_.wait(lock, [this] { return running_ == 0; });
+    bookmarks_.clear();
   }
 
   // The first runner plans, so that a call which only waits costs nothing.
@@ -214,6 +215,7 @@ class Job : public std::enable_shared_from_this<Job> {
       const auto first = todo_.begin();
       const Slice slice{first->first, first->second};
       todo_.erase(first);
+      auto bookmark = bookmarks_.extract(slice.from);
       ++running_;
       lock.unlock();
       if (alone_) call_for_help();
@@ -223,7 +225,7 @@ class Job : public std::enable_shared_from_this<Job> {
         if (Scheduler::turn_is_over()) await_turn(placed);
       };
       try {
-        Page page = run_page(slice, give_way);
+        Page page = run_page(slice, give_way, bookmark ? std::move(bookmark.mapped()) : nullptr);
         lock.lock();
         if (page.rows.rows > 0) kept_.resize(kept_.bytes() + kCopiesOfRows * page.rows.bytes());
         record(slice, std::move(page));
@@ -250,11 +252,13 @@ class Job : public std::enable_shared_from_this<Job> {
     if (running_ == 0 && !wants_work()) rested_.notify_all();
   }
 
-  Page run_page(const Slice& slice, const std::function<void()>& give_way) {
+  Page run_page(const Slice& slice, const std::function<void()>& give_way,
+                std::shared_ptr<Bookmark> bookmark) {
     const Search& planned = search(give_way);
     Meter::Share held(meter_);
     const Meter::Work work(held);
-    return planned.run(slice, {page_bytes_, Clock::now() + kUnitTime, abandoned_, give_way}, cache_);
+    return planned.run(slice, {page_bytes_, Clock::now() + kUnitTime, abandoned_, give_way}, cache_,
+                       std::move(bookmark));
   }
 
   void await_turn(bool& placed) {
@@ -284,6 +288,17 @@ class Job : public std::enable_shared_from_this<Job> {
     scheduler_.give_way(abandoned_);
   }
 
+  void keep_bookmark(Cursor from, std::shared_ptr<Bookmark> bookmark) {
+    bookmarks_[from] = std::move(bookmark);
+    size_t bytes = 0;
+    for (const auto& [cursor, each] : bookmarks_) bytes += held_bytes(*each);
+    try {
+      bookmarked_.resize(bytes);
+    } catch (const Meter::NoRoom&) {
+      bookmarks_.clear();
+    }
+  }
+
   void record(const Slice& slice, Page page) {
     const bool full = page.rows.bytes() >= page_bytes_;
     bytes_ += page.rows.bytes();
@@ -292,6 +307,7 @@ class Job : public std::enable_shared_from_this<Job> {
     done_.emplace_hint(done_.end(), slice.from, std::move(page.rows));
     if (!page.resume || page.resume->prompt >= slice.end) return;
     check(*page.resume > slice.from, "a page makes progress");
+    if (page.bookmark) keep_bookmark(*page.resume, std::move(page.bookmark));
 
     // What remains of a slow slice is shared out among the idle cores. A full page needs no help: the rows
     // that follow it are wanted first.
@@ -326,7 +342,8 @@ class Job : public std::enable_shared_from_this<Job> {
 
   std::mutex mutex_;
   std::condition_variable_any rested_;
-  std::map<Cursor, uint64_t> todo_;  // Slices: from, end.
+  std::map<Cursor, uint64_t> todo_;                        // Slices: from, end.
+  std::map<Cursor, std::shared_ptr<Bookmark>> bookmarks_;  // For some of those.
   std::map<Cursor, Table> done_;
   Tally tally_;
   size_t bytes_ = 0;
@@ -335,6 +352,7 @@ class Job : public std::enable_shared_from_this<Job> {
   std::optional<std::pair<Duration, uint64_t>> after_first_unit_;  // The call's work, and the rows left.
   std::optional<Duration> foreseen_;                               // The search's size.
   Meter::Share kept_{meter_};                                      // The plan, the tally and the rows.
+  Meter::Share bookmarked_{meter_};
   size_t lacked_ = 0;  // The bytes that the job needed when its only page found no memory.
   std::vector<SearchBudget::Place>
       places_;  // One for each placed page. The job keeps the last until it ends.

@@ -8,7 +8,8 @@ namespace corrow {
 namespace {
 
 constexpr size_t kMostRecent = 8;  // Segments.
-constexpr size_t kMostRecentLayers = 16;
+constexpr size_t kMostRecentLayers = 64;
+constexpr size_t kMostBookmarkBytes = 8 << 20;
 constexpr uint64_t kStepsBetweenPauses = 1000;
 
 // About how many lie before `time`, if each block's are evenly spread.
@@ -25,6 +26,12 @@ double entries_before(const SegmentIndex::Layer& layer, Nanos time) {
 
 }  // namespace
 
+size_t held_bytes(const Bookmark& bookmark) {
+  size_t bytes = 0;
+  for (const auto& layer : *bookmark.layers) bytes += layer->held_bytes();
+  return bytes;
+}
+
 void Reader::pause_point() const {
   if (limits_.give_way) limits_.give_way();
   end_if(limits_.abandoned);
@@ -36,19 +43,20 @@ const Timeline::Segment& Reader::segment_at(uint64_t row) const {
 }
 
 Reader::Open& Reader::open(const Timeline::Segment& segment) {
-  if (const auto known = std::ranges::find(recent_, &segment, &Open::segment); known != recent_.end()) {
-    recent_.splice(recent_.begin(), recent_, known);
+  std::list<Open>& recent = recent_->segments;
+  if (const auto known = std::ranges::find(recent, &segment, &Open::segment); known != recent.end()) {
+    recent.splice(recent.begin(), recent, known);
     return *known;
   }
-  if (recent_.size() == kMostRecent) recent_.pop_back();
-  Open& opened = recent_.emplace_front(&segment, cache().index(segment.stored));
+  if (recent.size() == kMostRecent) recent.pop_back();
+  Open& opened = recent.emplace_front(&segment, cache().index(segment.stored));
   opened.sources.resize(opened.index->layers.size());
   return opened;
 }
 
 std::shared_ptr<LayerReader> Reader::open_layer(const std::shared_ptr<const SegmentIndex>& index,
                                                 size_t number) {
-  Layers& recent = *recent_layers_;
+  Bookmark::Layers& recent = *recent_->layers;
   const auto known = std::ranges::find_if(recent, [&](const auto& each) {
     return each->index().address == index->address && each->number() == number;
   });
@@ -80,7 +88,17 @@ std::shared_ptr<LayerSource> Reader::source(const Timeline::Segment& segment, si
 void Reader::move_on_to(uint64_t row) {
   if (common) return;  // The next plan passes over the same rows.
   const Timeline::Segment& segment = segment_at(row);
-  if (const auto& all = open(segment).sources[0]) all->forget_before(row - segment.first_row);
+  const Nanos time = open(segment).index->layers[0].blocks[(row - segment.first_row) / kBlockRows].first_time;
+  // A look that reaches back over many steps is not worth their memory.
+  const Nanos last = std::exchange(recent_->time, time);
+  const Nanos wanted = std::max(last, shifted(time, std::min<Nanos>(plan_.needs.reach.low, 0)));
+  for (const auto& layer : *recent_->layers) layer->forget_earlier_than(std::min(wanted, time));
+}
+
+std::shared_ptr<Bookmark> Reader::bookmark(uint64_t row) {
+  move_on_to(row);
+  return held_bytes(*recent_) <= kMostBookmarkBytes && recent_->layers->size() < kMostRecentLayers ? recent_
+                                                                                                   : nullptr;
 }
 
 Nanos Reader::time_of(const Timeline::Segment& segment, uint32_t row) {

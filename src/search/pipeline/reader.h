@@ -10,16 +10,35 @@
 
 namespace corrow {
 
+struct Bookmark {
+  struct Open {
+    const Timeline::Segment* segment;
+    std::shared_ptr<const SegmentIndex> index;
+    std::vector<std::shared_ptr<LayerSource>> sources;  // By layer; null until it is asked for.
+    std::vector<RoleLayers> roles;                      // Empty until then.
+  };
+  using Layers = std::vector<std::shared_ptr<LayerReader>>;
+
+  std::list<Open> segments;                                     // The latest first.
+  std::shared_ptr<Layers> layers = std::make_shared<Layers>();  // The latest last.
+  Nanos time = kAllTime.start;                                  // To which the reader last moved on.
+};
+
 // One thread's view of a snapshot for one page of a search: each segment's layers, and which of them serves
 // each role. It costs no read to make.
 class Reader {
  public:
   // Keeps references to its arguments. The page's prompts lie in `home`.
-  Reader(const Plan& plan, SegmentCache& cache, const Timeline::Segment& home, const PageLimits& limits)
-      : plan_(plan), cache_(cache), home_(home), limits_(limits) {}
+  Reader(const Plan& plan, SegmentCache& cache, const Timeline::Segment& home, const PageLimits& limits,
+         std::shared_ptr<Bookmark> bookmark = nullptr)
+      : plan_(plan),
+        cache_(cache),
+        home_(home),
+        limits_(limits),
+        recent_(bookmark ? std::move(bookmark) : std::make_shared<Bookmark>()) {}
   // For another plan within the same page. They share what has lately been read.
   Reader(const Plan& plan, Reader& outer) : Reader(plan, outer.cache_, outer.home_, outer.limits_) {
-    recent_layers_ = outer.recent_layers_;
+    recent_->layers = outer.recent_->layers;
     uses_skims = outer.uses_skims;
     common = outer.common ? outer.common : &outer.of_others_;
   }
@@ -48,6 +67,8 @@ class Reader {
 
   // The page has done with the rows before this, but for what looks back. Only speed depends on it.
   void move_on_to(uint64_t row);
+  // For the page that begins at `row`. Null if it would hold too much memory while that page waits.
+  std::shared_ptr<Bookmark> bookmark(uint64_t row);
 
   // Those that scans have given, and that some list still needs.
   size_t held_events() const { return held_events_; }
@@ -55,12 +76,7 @@ class Reader {
  private:
   friend class Events;
 
-  struct Open {
-    const Timeline::Segment* segment;
-    std::shared_ptr<const SegmentIndex> index;
-    std::vector<std::shared_ptr<LayerSource>> sources;  // By layer; null until it is asked for.
-    std::vector<RoleLayers> roles;                      // Empty until then.
-  };
+  using Open = Bookmark::Open;
   // Valid until the next call.
   Open& open(const Timeline::Segment& segment);
   std::shared_ptr<LayerReader> open_layer(const std::shared_ptr<const SegmentIndex>& index, size_t number);
@@ -69,9 +85,7 @@ class Reader {
   SegmentCache& cache_;
   const Timeline::Segment& home_;
   const PageLimits& limits_;
-  std::list<Open> recent_;                                   // The latest first.
-  using Layers = std::vector<std::shared_ptr<LayerReader>>;  // The latest last.
-  std::shared_ptr<Layers> recent_layers_ = std::make_shared<Layers>();
+  const std::shared_ptr<Bookmark> recent_;
   size_t held_events_ = 0;
   std::any of_others_;
 };

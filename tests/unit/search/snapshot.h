@@ -49,10 +49,13 @@ class TestSnapshot {
       const Search& runner = own ? *own : search;
       uint64_t step = driving.slice_rows > 0 ? driving.slice_rows : whole.end;
       for (uint64_t first = whole.from.prompt; first < whole.end; first += step) {
+        std::shared_ptr<Bookmark> bookmark;
         for (std::optional<Cursor> from = Cursor{first}; from;) {
           PageLimits limits{driving.page_bytes, driving.hurried ? Clock::now() : Clock::time_point::max(),
                             driving.abandoned, driving.give_way};
-          Page page = runner.run({*from, std::min(first + step, whole.end)}, limits, cache_);
+          Page page =
+              runner.run({*from, std::min(first + step, whole.end)}, limits, cache_, std::move(bookmark));
+          bookmark = std::move(page.bookmark);
           check(!page.resume || *page.resume > *from, "a page makes progress");
           answer.rows.append(page.rows);
           add(total, page.tally);
