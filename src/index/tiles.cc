@@ -289,7 +289,7 @@ void pick(const Tile& tile, std::string_view stored, std::span<const uint32_t> e
 }
 
 // Counts a tile's ascending words that are below a key: first the ends of its parts, and then within one
-// part. No branch depends on the key.
+// part.
 template <class Word>
 class Counter {
  public:
@@ -297,9 +297,11 @@ class Counter {
     for (size_t part = 0; part < ends_.size(); ++part) ends_[part] = words[(part + 1) * kPart - 1];
   }
 
-  HWY_INLINE size_t below(Word key) const {
+  // No key is below the one before. Most are the ends of windows that hold no word.
+  HWY_INLINE size_t below(Word key) {
+    if (count_ == kTileRows || words_[count_] >= key) return count_;
     const size_t first = std::min(below(key, ends_.data(), ends_.size()), ends_.size() - 1) * kPart;
-    return first + below(key, words_ + first, kPart);
+    return count_ = first + below(key, words_ + first, kPart);
   }
 
  private:
@@ -314,6 +316,7 @@ class Counter {
   }
 
   const Word* words_;
+  size_t count_ = 0;  // For the last key.
   std::array<Word, kTileRows / kPart> ends_;
 };
 
@@ -323,7 +326,7 @@ void locate(const Tile& tile, std::string_view stored, std::span<const Nanos> ti
     WireReader in(stored);
     const Lane<uint64_t> lane(in, tile, stored.empty());
     if (in.done() && lane.offsets().size() == kTileRows) {  // The usual form is sought as it is.
-      const Counter counter(lane.offsets().data());
+      Counter counter(lane.offsets().data());
       const auto base = static_cast<Nanos>(lane.base());
       for (const Nanos time : times) {
         const uint64_t offset = time_between(base, std::max(base, time));
@@ -335,7 +338,7 @@ void locate(const Tile& tile, std::string_view stored, std::span<const Nanos> ti
   std::array<Nanos, kTileRows> all;
   decode(tile, stored, reinterpret_cast<char*>(all.data()));
   std::fill(all.begin() + tile.count, all.end(), INT64_MAX);
-  const Counter counter(all.data());
+  Counter counter(all.data());
   for (const Nanos time : times) *out++ = tile.first + counter.below(time);
 }
 

@@ -30,7 +30,8 @@ char* encode_tile(const Tile& tile, const char* values, char* out);
 // These throw kInternal if it is malformed. `stored` starts at a multiple of eight.
 void decode_tile(const Tile& tile, std::string_view stored, char* out);
 void pick_from_tile(const Tile& tile, std::string_view stored, std::span<const uint32_t> entries, char* out);
-// In a tile of times: for each of `times`, the first entry that is not before it, or else the tile's end.
+// In a tile of times: for each of `times`, which never fall, the first entry that is not before it, or else
+// the tile's end.
 void locate_in_tile(const Tile& tile, std::string_view stored, std::span<const Nanos> times, uint32_t* out);
 
 // Copies the plain values at these indices, of which `values` has that of `first` first.
