@@ -74,6 +74,7 @@ struct Read {
   uint32_t offset;  // In the segment.
   bool is_plain;
 
+  bool has(size_t tile) const { return first <= tile && tile < end; }
   std::string_view of(const PiecePlace& tile) const { return {bytes + (tile.offset - offset), tile.length}; }
 };
 
@@ -135,7 +136,7 @@ class LayerReader::State {
     for (Open& own = open(column); !entries.empty();) {
       const uint32_t next = entries.front();
       size_t count = 0;
-      if (own.values.has(next, next + 1) || index_.old || keeps(own, next, tiles_in_chunk(entries))) {
+      if (own.values.has(next, next + 1) || index_.old || keeps_plain(own, next, tiles_in_chunk(entries))) {
         hold(own, next, next + 1);
         count = count_below(entries, own.values.end);
         pick_values(own.width, bytes_in(own.values.bytes), own.values.first, entries.first(count), out);
@@ -152,7 +153,7 @@ class LayerReader::State {
     uint32_t first = (block - layer_.blocks.begin()) * kBlockRows, step = kBlockRows;
     if (block == layer_.blocks.end()) return layer_.entries;
     if (time <= block->first_time) return first;
-    if (passes_through(first)) return locate(block - layer_.blocks.begin(), {&time, 1}, &first), first;
+    if (is_packed(first)) return locate(block - layer_.blocks.begin(), {&time, 1}, &first), first;
     // The oldest segments' bounds are loose.
     for (uint32_t found = step; found == step && first < layer_.entries; first += found)
       found = count_before(time, first, std::min(step, layer_.entries - first));
@@ -183,7 +184,7 @@ class LayerReader::State {
 
   size_t held_bytes() const { return held_bytes_; }
 
-  bool passes_through(size_t entry) { return !index_.old && !keeps(open(kTimeColumn), entry, 1); }
+  bool is_packed(size_t entry) { return !index_.old && !keeps_plain(open(kTimeColumn), entry, 1); }
 
   void locate(size_t block, std::span<const Nanos> times, uint32_t* out) {
     constexpr size_t kBlockTiles = kBlockRows / kTileRows;
@@ -210,6 +211,7 @@ class LayerReader::State {
     size_t width;
     std::shared_ptr<const TileDirectory> directory;
     Stretch values;
+    Read packed{};                    // A chunk that the cache keeps as it is stored.
     std::vector<Read> reads;          // Ascending and disjoint.
     std::shared_ptr<Buffer> decoded;  // It is used again, unless it is still lent.
     size_t streak_first = 0;          // The latest reads that followed each other had the tiles from this one
@@ -230,7 +232,7 @@ class LayerReader::State {
   }
   // Whether to keep the entry's chunk, if so many of its tiles would otherwise be read. A long skim's is kept
   // once its tiles have cost about half as much as it would. So is a burst's, since no skim has its prompts.
-  bool keeps(const Open& own, size_t entry, size_t tiles) {
+  bool keeps(Open& own, size_t entry, size_t tiles) {
     if (!keeps_all_)
       keeps_all_ = layer_.entries <= kChunkRows || !cache_.is_stored_here({.footer = index_.address});
     if (*keeps_all_ || (number_ == 0 && !index_.has_burst_in_chunk(entry))) return *keeps_all_;
@@ -239,9 +241,32 @@ class LayerReader::State {
     if (!chunk.shortcut.value.load().expired()) return true;
     const int32_t read = chunk.tiles_read += static_cast<int32_t>(tiles);
     if (std::cmp_less(read, kTilesWorthChunk)) return false;
-    if (cache_.memory().admits(key_of(id), kChunkRows * own.width)) return true;
+    if (cache_.memory().admits(key_of(id), kept_bytes(own, entry / kChunkRows))) return true;
     chunk.tiles_read = -kTilesAfterRefusal;
     return false;
+  }
+  // Whether to keep its plain values. A long layer's chunk is kept as it is stored, and if that is shorter
+  // this leaves it in `own.packed`.
+  bool keeps_plain(Open& own, size_t entry, size_t tiles) {
+    if (own.packed.has(entry / kTileRows) || !keeps(own, entry, tiles)) return false;
+    const size_t chunk = entry / kChunkRows;
+    if (kept_bytes(own, chunk) == plain_bytes(own, chunk)) return true;
+    const PiecePlace place = directory(own).place_of_chunk(chunk);
+    auto stored = kept(own, 1 + chunk, [&] { return read(place); });
+    own.packed = {chunk * kChunkTiles,
+                  std::min((chunk + 1) * kChunkTiles, directory(own).tiles()),
+                  stored,
+                  stored->data(),
+                  place.offset,
+                  false};
+    return false;
+  }
+  size_t plain_bytes(const Open& own, size_t chunk) const {
+    return std::min<size_t>(kChunkRows, layer_.entries - chunk * kChunkRows) * own.width;
+  }
+  size_t kept_bytes(Open& own, size_t chunk) {
+    return index_.old || layer_.entries <= kChunkRows ? plain_bytes(own, chunk)
+                                                      : directory(own).place_of_chunk(chunk).length;
   }
   ByteSource* session() {
     if (!session_ && index_.address.offset > 0) session_ = cache_.session();
@@ -277,7 +302,7 @@ class LayerReader::State {
   }
   MemoryCache::Key key_of(size_t id) const { return {index_.address, SegmentCache::kColumnPart, id}; }
   template <class Make>
-  auto kept(const Open& own, size_t part, Make make) {
+  std::shared_ptr<const std::invoke_result_t<Make>> kept(const Open& own, size_t part, Make make) {
     const size_t id = id_of(own, part);
     return cache_.memory().get(index_.parts_[id].shortcut, key_of(id), [&] {
       index_.parts_[id].tiles_read = 0;
@@ -298,7 +323,8 @@ class LayerReader::State {
     if (own.values.has(first, end)) return;
     own.values = {};  // Its memory is likely to be used again at once.
     const bool is_dense = 2 * (end - first) >= layer_.entries_in(first / kBlockRows);
-    const bool is_kept = keeps(own, first, is_dense ? kTilesWorthChunk : parts_for(end - first, kTileRows));
+    const bool is_kept =
+        keeps_plain(own, first, is_dense ? kTilesWorthChunk : parts_for(end - first, kTileRows));
     const size_t grain = is_kept ? kChunkRows : index_.old ? kBlockRows : kTileRows;
     first = first / grain * grain;
     end = std::min<size_t>(parts_for(end, grain) * grain, layer_.entries);
@@ -357,6 +383,7 @@ class LayerReader::State {
   const Read& read_for(Open& own, std::span<const uint32_t> entries) {
     const TileDirectory& places = directory(own);
     const size_t first = entries.front() / kTileRows;
+    if (own.packed.has(first)) return own.packed;
     if (const auto next = first_read_beyond(own, first); next != own.reads.end() && next->first <= first)
       return *next;
     size_t end = first + 1, count = 0;
@@ -392,6 +419,7 @@ class LayerReader::State {
 
   // One that has the first of these tiles, until the next call. No tile that is held is read again.
   const Read& read_from(Open& own, size_t first, size_t end) {
+    if (own.packed.has(first)) return own.packed;
     const auto next = first_read_beyond(own, first);
     if (next != own.reads.end() && next->first <= first) return *next;
     const TileDirectory& places = *own.directory;
@@ -482,7 +510,7 @@ void LayerReader::forget_earlier_than(Nanos time) { state_->forget_earlier_than(
 
 size_t LayerReader::held_bytes() const { return state_->held_bytes(); }
 
-bool LayerReader::passes_through(uint32_t entry) { return state_->passes_through(entry); }
+bool LayerReader::is_packed(uint32_t entry) { return state_->is_packed(entry); }
 
 void LayerReader::locate(size_t block, std::span<const Nanos> times, uint32_t* out) {
   state_->locate(block, times, out);

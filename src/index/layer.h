@@ -73,8 +73,8 @@ class LayerReader {
   size_t bytes_since_forgetting() const;
   size_t held_bytes() const;
 
-  bool passes_through(uint32_t entry);  // Its block.
-  // Only if it does: entries_before() for times that never fall, but no further than the block's two ends. It
+  bool is_packed(uint32_t entry);  // Whether the times of its block would have to be read or decoded.
+  // Only if so: entries_before() for times that never fall, but no further than the block's two ends. It
   // reads only their tiles, and decodes none.
   void locate(size_t block, std::span<const Nanos> times, uint32_t* out);
 

@@ -103,19 +103,21 @@ uint32_t LayerSource::entries_before_row(uint64_t row) {
   if (row <= segment_.first_row) return 0;
   if (row - segment_.first_row >= segment_.stored.rows) return layer().entries;
   if (has_all_rows()) return row - segment_.first_row;
+  if (row == last_sought_.first) return last_sought_.second;
   // The times of the row's block leave a tile or two to bisect.
   const auto& block = reader_->index().layers[0].blocks[(row - segment_.first_row) / kBlockRows];
   const uint32_t first = entries_before(block.first_time);
   const auto entries = std::views::iota(
       first, std::max(first, block.last_time == kAllTime.end ? layer().entries
                                                              : entries_before(block.last_time + 1)));
-  return first + (std::ranges::lower_bound(entries, row, {}, std::bind_front(&LayerSource::row_of, this)) -
-                  entries.begin());
+  const auto found = std::ranges::lower_bound(entries, row, {}, std::bind_front(&LayerSource::row_of, this));
+  last_sought_ = {row, first + (found - entries.begin())};
+  return last_sought_.second;
 }
 
 void LayerSource::locate(std::span<const Nanos> times, uint32_t first, uint32_t end,
                          std::span<uint32_t> out) {
-  if (reader_->passes_through(first)) {
+  if (reader_->is_packed(first)) {
     reader_->locate(first / kBlockRows, times, out.data());
     for (uint32_t& entry : out) entry = std::clamp(entry, first, end);
   } else {

@@ -67,6 +67,7 @@ class LayerSource {
   const std::unique_ptr<JoinedLayer> joined_;  // Null unless the timeline is joined.
   const Schema& schema_;                       // Of `joined_`, or else of `reader_`.
   std::map<size_t, size_t> moved_columns_;     // Those that have another number here than in the plan.
+  std::pair<uint64_t, uint32_t> last_sought_;  // By entries_before_row(). A scan begins where the last ended.
 };
 
 }  // namespace corrow

@@ -79,7 +79,7 @@ void expect_layer(LayerReader reader, const Table& want, std::mt19937_64& random
     ASSERT_TRUE(got == expected) << "column " << number;
     const Nanos time = shifted(times[random() % want.rows], static_cast<Nanos>(random() % 3) - 1);
     ASSERT_EQ(reader.entries_before(time), std::ranges::lower_bound(times, time) - times.begin());
-    if (reader.passes_through(0)) expect_located(reader, times, random);
+    if (reader.is_packed(0)) expect_located(reader, times, random);
     if (random() % 4 == 0) reader.forget_before(random() % (want.rows + 1));
   }
   for (const auto& [values, expected] : lent)
@@ -118,7 +118,7 @@ TEST(Layer, LocatesATimeInALongGapAfterATile) {
   const Nanos key = times[5] + kWrap;
   Stored stored(std::move(rows), 64 << 20);
   LayerReader reader = stored.reader();
-  ASSERT_TRUE(reader.passes_through(0));
+  ASSERT_TRUE(reader.is_packed(0));
   uint32_t entry = 0;
   reader.locate(0, {&key, 1}, &entry);
   EXPECT_EQ(entry, kTileRows);
