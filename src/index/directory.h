@@ -35,6 +35,10 @@ class TileDirectory {
   PiecePlace place(size_t tile) const {
     return {start(tile), start(tile + 1) - start(tile), tiles_[tile].checksum};
   }
+  // It has no checksum.
+  PiecePlace place_of_tiles(size_t first, size_t end) const {
+    return {start(first), start(end) - start(first)};
+  }
   PiecePlace place_of_chunk(size_t chunk) const;
   // Only `time` has them.
   std::span<const Nanos> first_times() const { return first_times_; }

@@ -26,6 +26,7 @@ constexpr size_t kMostHeldBytes = 8 << 20;
 constexpr size_t kSlabBytes = 65 << 10;
 constexpr size_t kLineBytes = 64;
 
+constexpr size_t kBlockTiles = kBlockRows / kTileRows;
 constexpr size_t kTilesWorthChunk = 16;
 // More than one search reads of a chunk, or its own next block would look like a second use to the cache.
 constexpr int32_t kTilesAfterRefusal = 512;
@@ -182,12 +183,11 @@ class LayerReader::State {
     forget_before(entry);
   }
 
-  size_t held_bytes() const { return held_bytes_; }
+  size_t held_bytes() const { return held_bytes_ + (all_rows_ ? all_rows_->held_bytes() : 0); }
 
   bool is_packed(size_t entry) { return !index_.old && !keeps_plain(open(kTimeColumn), entry, 1); }
 
   void locate(size_t block, std::span<const Nanos> times, uint32_t* out) {
-    constexpr size_t kBlockTiles = kBlockRows / kTileRows;
     Open& own = open(kTimeColumn);
     const TileDirectory& places = directory(own);
     const std::span starts = places.first_times();
@@ -211,7 +211,7 @@ class LayerReader::State {
     size_t width;
     std::shared_ptr<const TileDirectory> directory;
     Stretch values;
-    Read packed{};                    // A chunk that the cache keeps as it is stored.
+    Read packed{};                    // Some that the cache keeps as they are stored.
     std::vector<Read> reads;          // Ascending and disjoint.
     std::shared_ptr<Buffer> decoded;  // It is used again, unless it is still lent.
     size_t streak_first = 0;          // The latest reads that followed each other had the tiles from this one
@@ -233,9 +233,8 @@ class LayerReader::State {
   // Whether to keep the entry's chunk, if so many of its tiles would otherwise be read. A long skim's is kept
   // once its tiles have cost about half as much as it would. So is a burst's, since no skim has its prompts.
   bool keeps(Open& own, size_t entry, size_t tiles) {
-    if (!keeps_all_)
-      keeps_all_ = layer_.entries <= kChunkRows || !cache_.is_stored_here({.footer = index_.address});
-    if (*keeps_all_ || (number_ == 0 && !index_.has_burst_in_chunk(entry))) return *keeps_all_;
+    if (layer_.entries <= kChunkRows || !is_here()) return true;
+    if (number_ == 0 && !index_.has_burst_in_chunk(entry)) return false;
     const size_t id = id_of(own, 1 + entry / kChunkRows);
     SegmentIndex::Part& chunk = index_.parts_[id];
     if (!chunk.shortcut.value.load().expired()) return true;
@@ -248,7 +247,7 @@ class LayerReader::State {
   // Whether to keep its plain values. A long layer's chunk is kept as it is stored, and if that is shorter
   // this leaves it in `own.packed`.
   bool keeps_plain(Open& own, size_t entry, size_t tiles) {
-    if (own.packed.has(entry / kTileRows) || !keeps(own, entry, tiles)) return false;
+    if (own.packed.has(entry / kTileRows) || keeps_end(own, entry) || !keeps(own, entry, tiles)) return false;
     const size_t chunk = entry / kChunkRows;
     if (kept_bytes(own, chunk) == plain_bytes(own, chunk)) return true;
     const PiecePlace place = directory(own).place_of_chunk(chunk);
@@ -260,6 +259,28 @@ class LayerReader::State {
                   place.offset,
                   false};
     return false;
+  }
+  // Windows that reach into another node's segment mostly need only the first or last entries of a layer. If
+  // this is one of those, they are kept by themselves, and left in `own.packed`.
+  bool keeps_end(Open& own, size_t entry) {
+    if (index_.old || layer_.blocks.size() < 3) return false;
+    const size_t tail = (layer_.entries - kBlockRows / 2) / kBlockRows * kBlockRows;
+    if ((entry >= kBlockRows && entry < tail) || is_here()) return false;
+    const TileDirectory& places = directory(own);
+    const size_t first = entry < tail ? 0 : tail / kTileRows,
+                 end = entry < tail ? kBlockTiles : places.tiles();
+    const PiecePlace place = places.place_of_tiles(first, end);
+    const auto stored = cache_.memory().get({index_.address_of(place), SegmentCache::kColumnPart}, [&] {
+      Buffer bytes(place.length);
+      read_tiles(places, first, end, bytes.as<char>());
+      return bytes;
+    });
+    own.packed = {first, end, stored, stored->data(), place.offset, places.are_plain(first, end)};
+    return true;
+  }
+  bool is_here() {
+    if (!is_here_) is_here_ = cache_.is_stored_here({.footer = index_.address});
+    return *is_here_;
   }
   size_t plain_bytes(const Open& own, size_t chunk) const {
     return std::min<size_t>(kChunkRows, layer_.entries - chunk * kChunkRows) * own.width;
@@ -427,19 +448,21 @@ class LayerReader::State {
     end = std::max(end, first + std::min(first - own.streak_first, kLongestGrownRead));
     own.streak_end = end = std::min(end, next == own.reads.end() ? places.tiles() : next->first);
 
-    const PiecePlace last = places.place(end - 1);
-    const uint32_t start = places.place(first).offset;
-    const PiecePlace whole{start, last.offset + last.length - start};
-    const Address address = index_.address_of(whole);
+    const PiecePlace whole = places.place_of_tiles(first, end);
+    const std::span room = room_for(whole.length);
+    read_tiles(places, first, end, room);
+    bytes_since_forgetting_ += whole.length;
+    return *own.reads.emplace(first_read_beyond(own, first), first, end, slabs_.back(), room.data(),
+                              whole.offset, places.are_plain(first, end));
+  }
+
+  void read_tiles(const TileDirectory& places, size_t first, size_t end, std::span<char> out) {
+    const Address address = index_.address_of(places.place_of_tiles(first, end));
     absl::InlinedVector<Address, kLongestRead> ranges;
     for (size_t tile = first; tile < end; ++tile)
       if (const auto [offset, length, sum] = places.place(tile); length > 0)
         ranges.push_back({address.volume, address.object, address.fragment, offset, length, sum});
-    const std::span room = room_for(whole.length);
-    if (!ranges.empty()) guarded([&] { cache_.read_together(ranges, room, session()); });
-    bytes_since_forgetting_ += whole.length;
-    return *own.reads.emplace(first_read_beyond(own, first), first, end, slabs_.back(), room.data(), start,
-                              places.are_plain(first, end));
+    if (!ranges.empty()) guarded([&] { cache_.read_together(ranges, out, session()); });
   }
 
   // In the last slab.
@@ -475,7 +498,7 @@ class LayerReader::State {
   const SegmentIndex& index_;
   const size_t number_;
   const Footer::Layer& layer_;
-  std::optional<bool> keeps_all_;
+  std::optional<bool> is_here_;
   std::unique_ptr<ByteSource> session_;
   absl::InlinedVector<Open, 8> open_;
   std::vector<std::shared_ptr<Buffer>> slabs_;  // The latest last.

@@ -228,6 +228,23 @@ TEST(Layer, AnotherNodesSegmentIsReadOnce) {
   EXPECT_EQ(stored.cost_of_scan(kTimeColumn), 0);
 }
 
+TEST(Layer, OnlyTheEndsOfAnotherNodesSegmentAreReadForItsFirstAndLastRows) {
+  constexpr uint32_t kRows = 2 * kChunkRows;
+  Stored stored(detector_rows(kRows, 1), 64 << 20, false);
+  const std::span all = stored.rows.columns[kFirstSelectionColumn].values<uint32_t>();
+  auto cost = [&] {
+    LayerReader reader = stored.reader();
+    const int64_t before = stored.counters["index_bytes_searched"];
+    for (uint32_t value = 0; const uint32_t row : {0U, 2000U, kRows - 2000, kRows - 1}) {
+      reader.gather(kFirstSelectionColumn, {&row, 1}, &value);
+      EXPECT_EQ(value, all[row]);
+    }
+    return stored.counters["index_bytes_searched"] - before;
+  };
+  EXPECT_LT(cost(), 3 * kBlockRows * sizeof all[0]);
+  EXPECT_EQ(cost(), 0);
+}
+
 TEST(Layer, ASmallSegmentIsOneRead) {
   Stored stored(detector_rows(1000, 1), 0);
   int reads = 0;
