@@ -84,6 +84,7 @@ struct LayerChooser::Demands {
   struct OfRole {
     Nanos around = kAnywhere;                    // How far from a pair its events may bear on that.
     std::vector<const Look*> partners;           // Of the classes that it demands.
+    std::vector<uint32_t> tested;                // The columns that its cut names.
     std::vector<std::pair<size_t, size_t>> ors;  // Where the sides of each begin and end in `cuts`.
   };
 
@@ -98,6 +99,10 @@ struct LayerChooser::Demands {
     for (const EventRole& role : plan.roles) {
       const CutProof& cut = cuts.emplace_back(role.cut, plan, columns);
       OfRole& own = roles.emplace_back();
+      const std::vector<expr::Input> inputs = role.cut.inputs();
+      for (uint32_t column = kFirstSelectionColumn; column < plan.schema().size(); ++column)
+        if (std::ranges::contains(inputs, expr::Input::column(plan.schema()[column].name)))
+          own.tested.push_back(column);
       for (const ClassPlan& each : plan.classes)
         if (!cut.may_pass_with(expr::Source::kClass, each.name, {{0, 0}, false}, nullptr))
           own.partners.push_back(&each.look);
@@ -191,11 +196,11 @@ class LayerChooser::Prover {
   // The fewest entries that are proved to have the role's events, in bursts or else in calm stretches. Empty
   // if it has none there.
   LayerSet layers_of(size_t role, bool burst) {
-    LayerSet best = by_one_cut(role, burst);
+    LayerSet best = by_one_cut(role, role, burst);
     for (const auto& [first, end] : demands_.roles[role].ors) {
       LayerSet all;
       for (size_t side = first; side < end && entries_in(all, index_) < entries_in(best, index_); ++side)
-        for (const uint16_t layer : has_events(side) ? by_one_cut(side, burst) : LayerSet())
+        for (const uint16_t layer : has_events(side) ? by_one_cut(side, role, burst) : LayerSet())
           if (!std::ranges::contains(all, layer)) all.push_back(layer);
       if (entries_in(all, index_) < entries_in(best, index_)) best = std::move(all);
     }
@@ -204,13 +209,19 @@ class LayerChooser::Prover {
   }
 
  private:
-  LayerSet by_one_cut(size_t cut, bool burst) {
+  LayerSet by_one_cut(size_t cut, size_t role, bool burst) {
     const std::vector<SkimRule>& rules = rules_.all;
     auto entries = [&](size_t layer) -> uint64_t { return index_.layers[layer].entries; };
-    size_t layer = 0;
-    for (size_t skim = 0; skim < rules.size() && layer == 0; ++skim)
-      if (rules[skim].covers(burst) && serves(skim, cut)) layer = skim + 1;
+    size_t layer = 0, last_resort = 0;
+    for (size_t skim = 0; skim < rules.size() && layer == 0; ++skim) {
+      if (!rules[skim].covers(burst) || !serves(skim, cut)) continue;
+      if (has_columns(skim + 1, role))
+        layer = skim + 1;
+      else if (last_resort == 0)
+        last_resort = skim + 1;
+    }
     if (const auto bands = bands_of(cut, burst, entries(layer))) return *bands;
+    if (layer == 0) layer = last_resort;
     // The writer could not tell which of two such skims is the shorter, and only its favourite is read ahead.
     for (size_t skim = layer, most = entries(layer) + entries(layer) / kHardlyLonger;
          layer > 0 && skim < rules.size() && entries(skim + 1) <= most; ++skim)
@@ -218,6 +229,14 @@ class LayerChooser::Prover {
           rules[skim].covers(burst) && serves(skim, cut))
         layer = skim + 1;
     return {static_cast<uint16_t>(layer)};
+  }
+
+  // A column that a long list leaves out is read from nearly every tile of all rows.
+  bool has_columns(size_t layer, size_t role) const {
+    return index_.old || std::ranges::all_of(demands_.roles[role].tested, [&](uint32_t column) {
+             const uint32_t stored = known_.stored(column);
+             return stored == KnownColumns::kUnknown || index_.layers[layer].columns[stored].length > 0;
+           });
   }
 
   // Nullopt unless bands have the cut's events in fewer than so many entries.

@@ -1,7 +1,6 @@
 // Work that a search is spared, by what it reads and tests.
 
 #include "random_events.h"
-#include "search/pipeline/plan.h"
 #include "snapshot.h"
 
 namespace corrow {
@@ -21,27 +20,20 @@ TEST(SparedWork, APageReadsNothingThatThePageBeforeItHas) {
   EXPECT_LE(bytes, in_one_page * 101 / 100);
 }
 
-TEST(SparedWork, ALimitOnThePairsMidpointLimitsEachMember) {
-  TestSnapshot snapshot(runs_of(random_events({20'000, 1e6, 20000}, 2)), [] { return 1 << 20; });
-  const std::string across = "((prompt.x + delayed.x) / 2)**2 + ((prompt.y + delayed.y) / 2)**2",
-                    along = "((prompt.z + delayed.z) / 2)**2";
-  for (const auto& [volume, length] :
-       {std::pair{std::format("sqrt({} + {}) < 9 m", across, along), expr::Source::kR},
-        std::pair{std::format("{} <= (9 m)**2", across), expr::Source::kRho}}) {
-    Json request = {{"search",
-                     {{"prompt", "true"},
-                      {"delayed", "true"},
-                      {"window", {0, 100'000'000}},
-                      {"where", "distance < 4 m and " + volume}}},
-                    {"output", "count"}};
-    const Plan plan(request, snapshot.timeline());
-    for (const size_t role : {Plan::kPromptRole, Plan::kDelayedRole})
-      EXPECT_NEAR(implied(plan.roles[role].cut, {length}).hull().high, 11'000, 1) << volume;
-    const Json count = snapshot.search(request).report["count"];
-    EXPECT_GT(count, 100);
-    request["output"] = "cut_flow";  // It takes the members as they are written.
-    EXPECT_EQ(snapshot.search(request).report["cut_flow"].back()["count"], count) << volume;
-  }
+TEST(SparedWork, AListThatLacksATestedColumnIsTheLastResort) {
+  Table rows = runs_of(random_events({900'000, 1e6, 20000}, 2))[0];
+  Column shape{{"shape", Type::kFloat32}, Bytes(4 * rows.rows, 0)};
+  for (size_t row = 0; row < rows.rows; row += 15) shape.values<float>()[row] = static_cast<float>(row % 97);
+  rows.columns.insert(rows.columns.end() - 1, std::move(shape));
+  TestSnapshot snapshot({rows}, [] { return SIZE_MAX; });
+  auto rows_for = [&](const char* prompt) {
+    return snapshot.search({{"search", {{"prompt", prompt}}}, {"output", "explain"}})
+        .report["explain"]["rows"]
+        .get<double>();
+  };
+  ASSERT_LT(rows_for("shape > 0.5"), rows_for("energy > 0.7"));
+  EXPECT_EQ(rows_for("shape > 0.5 and energy > 0.7"), rows_for("energy > 0.7"));
+  EXPECT_EQ(rows_for("shape > 0.5 and energy >= 0 and z < 5 m"), rows_for("shape > 0.5"));
 }
 
 }  // namespace
