@@ -20,6 +20,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 - [sinks](decisions/sinks.md): what a search does with its pairs.
 - [bulk](decisions/bulk.md): searches in the bulk of the spectrum.
 - [floor](decisions/floor.md): what reading and filtering all rows costs.
+- [bookmarks](decisions/bookmarks.md): a search's CPU, once its rows are chosen.
 - [common-pairs](decisions/common-pairs.md): pairs of two common members, as at low thresholds.
 - [mixed-traffic](decisions/mixed-traffic.md): what the analysts' mix costs, and off-time searches.
 - [standard-search](decisions/standard-search.md): the standard search on detectors that it was not tuned to.
