@@ -19,7 +19,8 @@ void look_at_meter();
 
 // Now and then it calls look_at_meter().
 inline void take_steps(uint64_t count = 1) {
-  if ((steps_of_thread.taken += count) > steps_of_thread.next_look) [[unlikely]]
+  steps_of_thread.taken += count;
+  if (steps_of_thread.taken > steps_of_thread.next_look) [[unlikely]]
     look_at_meter();
 }
 

@@ -191,7 +191,9 @@ class Searches::Result : public Download {
                     planned_in_ / 1.0ms, scatter_->account());
     }
     next.note["done"] = done_ = true;
+    const Meter::Work reporting(gathered_);  // It may have more bins than the plan could tell.
     next.note["report"] = search_->report(ledger.tally());
+    look_at_meter();
     return next;
   }
 
