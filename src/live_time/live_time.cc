@@ -41,9 +41,10 @@ struct PlacedLook {
 // The live time at one `dt`. The answer is the mean of the first trials, and the others serve its error.
 struct Trial {
   size_t index;
-  Offsets dt;             // Its two ends are the same.
-  TimeSet prompt_times;   // At which a probe passes the gates, and no part that it needs is off.
-  TimeSet delayed_times;  // The same in the delayed event's place.
+  Offsets dt;  // Its two ends are the same.
+  // At which a probe passes the gates, and no part that it needs is off. Most trials have the same.
+  std::shared_ptr<const TimeSet> prompt_times;
+  TimeSet delayed_gates;  // At which it passes those in the delayed event's place: see delayed_times().
   size_t at_prompt = 0;   // Its questions to the DeadTime, in each place.
   size_t at_delayed = 0;
   std::vector<size_t> needs;  // And one for each look that must see an event.
@@ -211,21 +212,34 @@ class LiveTime : public Output {
     mean_of_ = dts.size();
     if (mean_of_ > 1) require_level(plan_.request.level, kLevel9, "live time that is a mean over the window");
     if (mean_of_ > 1) dts.append_range(mean ? std::vector{*mean} : std::vector{dt_.low, dt_.high});
-    auto delayed_times = [&](Offsets dt) {
-      return common_times(prompts_for(common_times(in_scope, recorded), dt),
-                          probe_times(plan_, Subject::kDelayed, dt));
-    };
-    if (shifts_) refuse_shifts_out_of_scope(plan_, cells_, delayed_times({dt_.low, dt_.low}));
+    of_delayed_ = common_times(in_scope, recorded);
+    if (const Offsets least{dt_.low, dt_.low}; shifts_)
+      refuse_shifts_out_of_scope(plan_, cells_,
+                                 with_delayed_at(probe_times(plan_, Subject::kDelayed, least), least));
     const bool gates_move = std::ranges::any_of(
         plan_.search().pair_cut().inputs(),
         [](const expr::Input& input) { return input.subject == Subject::kDelayed && is_run_or_time(input); });
-    TimeSet prompt_times;
+    std::shared_ptr<const TimeSet> prompt_times;
     for (const Nanos each : dts) {
       const Offsets dt{each, each};
       if (gates_move || trials_.empty())
-        prompt_times = times_without(probe_times(plan_, Subject::kPrompt, dt), prompt_off_);
-      plan_looks(trials_.emplace_back(trials_.size(), dt, prompt_times, delayed_times(dt)));
+        prompt_times =
+            std::make_shared<TimeSet>(times_without(probe_times(plan_, Subject::kPrompt, dt), prompt_off_));
+      plan_looks(
+          trials_.emplace_back(trials_.size(), dt, prompt_times, probe_times(plan_, Subject::kDelayed, dt)));
     }
+  }
+
+  // Those of `times` from which a delayed event may lie `dt` later.
+  TimeSet with_delayed_at(const TimeSet& times, Offsets dt) const {
+    return common_times(times,
+                        prompts_for(common_times(prompts_for(times, {-dt.low, -dt.high}), of_delayed_), dt));
+  }
+
+  // Those of `times` that are like Trial::prompt_times in the delayed event's place. A million outages would
+  // be too many to list for each trial.
+  TimeSet delayed_times(const Trial& trial, const TimeSet& times) const {
+    return with_delayed_at(common_times(times, trial.delayed_gates), trial.dt);
   }
 
   void plan_looks(Trial& trial) {
@@ -268,7 +282,8 @@ class LiveTime : public Output {
   // For each cell.
   std::vector<Estimate> estimates(const Trial& trial, const Tally& total) const {
     std::optional<BothPlaces> unvetoed;  // If no node had anything to measure.
-    if (!needs_events() || plan_.timeline->segments.empty()) unvetoed.emplace(shifts_, trial.delayed_times);
+    if (!needs_events() || plan_.timeline->segments.empty())
+      unvetoed.emplace(shifts_, delayed_times(trial, {kAllTime}));
     int64_t all_tried = 0, all_vetoed = 0;
     for (const Cell& cell : cells_.all()) {
       all_tried += total.at(trial.key(cell, kProbesTried));
@@ -276,7 +291,7 @@ class LiveTime : public Output {
     }
     std::vector<Estimate> all;
     for (const Cell& cell : cells_.all()) {
-      Nanos live = unvetoed ? unvetoed->total(common_times(cell.times, trial.prompt_times))
+      Nanos live = unvetoed ? unvetoed->total(common_times(cell.times, *trial.prompt_times))
                             : total.at(trial.key(cell, kExactlyLive));
       double error = 0;
       if (!probed_.empty()) {
@@ -330,7 +345,7 @@ class LiveTime : public Output {
     const TimeSet reached = reached_from(times);
     std::vector<Interval> all = times;
     for (const Trial& trial : trials_)
-      if (shifts_) all.append_range(common_times(reached, trial.delayed_times));
+      if (shifts_) all.append_range(delayed_times(trial, reached));
     const std::vector<TimeSet> dead = dead_time_.answers(reader, united(std::move(all)));
     for (const Trial& trial : trials_) measure(trial, owned, times, reached, dead, reader, page);
   }
@@ -339,10 +354,9 @@ class LiveTime : public Output {
   void measure(const Trial& trial, Interval owned, const TimeSet& times, const TimeSet& reached,
                std::span<const TimeSet> dead, Reader& reader, Page& page) const {
     const std::span<const Cell> cells = cells_.within(owned);
-    TimeSet heard = common_times(times, trial.prompt_times);
+    TimeSet heard = common_times(times, *trial.prompt_times);
     for (const size_t need : trial.needs) heard = common_times(heard, dead[need]);
-    const BothPlaces places(shifts_,
-                            live_in(common_times(reached, trial.delayed_times), dead[trial.at_delayed]));
+    const BothPlaces places(shifts_, live_in(delayed_times(trial, reached), dead[trial.at_delayed]));
 
     std::vector<Placed> placed;
     auto try_placed = [&] {
@@ -466,6 +480,7 @@ class LiveTime : public Output {
   size_t mean_of_ = 1;  // The answer is the mean of so many trials.
   size_t sharing_ = 1;  // So many trials share out one set of probes.
   std::vector<PlacedLook> probed_;
+  TimeSet of_delayed_;  // Where a delayed event may lie.
   TimeSet unrecorded_;  // Where no delayed event may lie, of the times that the search would take it from.
   TimeSet prompt_off_;  // When a part is off that a prompt needs.
   DeadTime dead_time_;

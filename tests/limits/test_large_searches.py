@@ -141,20 +141,22 @@ def test_stalled_readers_with_long_lists_shut_out_neither_small_searches_nor_oth
     eventually(lambda: not db.status()["searches"])
 
 
-def test_the_client_hears_from_a_node_that_is_still_planning(small):
+SILENT = pytest.mark.xfail(strict=True, reason="a stream of rows begins with the plan's columns")
+
+
+@pytest.mark.parametrize("output", ["histogram", pytest.param("rows", marks=SILENT)])
+def test_the_client_hears_from_a_node_that_is_still_planning(small, output):
     where = " and ".join(f"q{channel} > prompt.q{channel} - 5" for channel in range(99))
     vetoes = [
         {"events": f"q{each} > 1", "window": ["prompt - 1 ms", "prompt"], "where": where}
         for each in range(128)
     ]
-    options = {"axes": [{"of": "prompt.unknown", "bins": 1, "range": [0, 1]}]}
-    _, batches = ask(
-        Config.read(small.config),
-        dataset="wide",
-        search=NEXT | {"vetoes": vetoes},
-        output="histogram",
-        options=options,
-    )
+    request = {  # The last step of planning refuses each.
+        "histogram": {"options": {"axes": [{"of": "prompt.unknown", "bins": 1, "range": [0, 1]}]}},
+        "rows": {"search": NEXT | {"vetoes": vetoes, "columns": ["unknown"]}},
+    }[output]
+    request = {"dataset": "wide", "output": output, "search": NEXT | {"vetoes": vetoes}} | request
+    _, batches = ask(Config.read(small.config), **request)
     assert "id" in next(batches)[1]
     with pytest.raises(InputError, match="unknown"):
         list(batches)
