@@ -23,6 +23,21 @@ At 4 GiB the largest batch fixes 1.9 GiB for messages and appends, and one load 
 
 Loads are not on the pool. With them in it, either stalled readers could shut out a load, or a load would have to end other requests.
 
+## Measured
+
+`./dev bench limits --seed 1 --draws 16`, on four cores of a machine whose load average was over 300. The nodes had the budgets of 4 GiB as settings, and a watcher that kills at 4 GiB. No control group was at hand, so the cache did not make way and freed memory was not returned early. Both only raise the figures.
+
+| | Before | The fullest node, with its cache |
+|---|---|---|
+| 256 stalled readers, of which 206 were let in | 2.75 GB and no cache | 1.40 GiB |
+| 128 stalled fetches | 3.3 GB and no cache | 1.53 GiB |
+| 16 pairs of limits, 12 requests at once | | 1.05 to 2.33 GiB |
+
+A second after a cancel or an exit, all five nodes together used 0.11 to 0.26 cores, with the appends. Every append succeeded, but beside requests of 20 to 30 MB the slowest took up to 9.7 s. Whether that is the client, the machine or planning's priority is not known.
+Large loads and batches were not in the mix.
+
+It found that a live time with a million outages was refused: each of its 18 trials kept two lists of them. They now share one.
+
 ## Options that were not built
 
 - **Estimating each structure's size.** Every new copy of a list would be a hole, and the list of bugs was made of such holes.
