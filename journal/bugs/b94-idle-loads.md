@@ -14,6 +14,8 @@ It is done by the load's own thread, so it works while the client is silent. A u
 | Refusing the load that is in the way | Its whole upload is lost, so busy users would shut out those on slow links |
 | Taking turns | Chosen. Nothing is lost |
 
-**Cost.** Two users who contend for a place may get a short segment at each turn. Up to 16 loads without a place keep about 12 MiB each.
+A tester then kept a new load out beside eight trickling ones, since it gave up before its turn. Every other turn now goes to a new load.
+
+**Cost.** Seventeen users together can still fill a node of one place. Two users who contend for a place may get a short segment at each turn. Up to 16 loads without a place keep about 12 MiB each.
 
 **Test.** tests/unit/dataset/places_test.cc.

@@ -31,5 +31,6 @@ Five of the 24 sanitized shards then failed in CI, on a host that took much of t
 Seed 6 passed on two cores of its own. So the cause is the same: a call has 100 ms and a write 300 ms, however little CPU the test gets.
 
 Each test now measures at its start how long three threads take for 50 ms of work each. Its timers and its pauses between faults are stretched by that ratio, rounded down, and at most eight times. With over one and a half cores it is the test that it was.
+A second reader accepted that, if the stretch is printed and the release build keeps its times. Both now hold.
 
 Under TSan, with under half a core each, eight of ten runs of seed 6 passed. So it still needs some CPU: the clients' minute is not stretched.

@@ -29,11 +29,13 @@ bool Places::may_enter(const Place& waiter) const {
                                                   std::cmp_less(std::ranges::count_if(all_, is_own), count_));
 }
 
-// The one that has waited longest, of the users who have fewest.
+// The one that has waited longest, of the users who have fewest. New loads don't wait for long, so every
+// other turn is theirs.
 const Places::Place* Places::next() const {
   auto waiters = waiting_ | std::views::filter([this](const Place* each) { return may_enter(*each); });
-  const auto first = std::ranges::min_element(
-      waiters, {}, [this](const Place* each) { return held_by(each->caller_.user); });
+  const auto first = std::ranges::min_element(waiters, {}, [this](const Place* each) {
+    return std::pair(held_by(each->caller_.user), !std::ranges::contains(all_, each) == last_was_new_);
+  });
   return first == waiters.end() ? nullptr : *first;
 }
 
@@ -81,7 +83,10 @@ bool Places::Place::wait(std::unique_lock<std::mutex>& lock, Clock::time_point d
   }
   const bool has_place = is_due();
   places_.waiting_.remove(this);
-  if (has_place) places_.holding_.push_back(this);
+  if (has_place) {
+    places_.holding_.push_back(this);
+    places_.last_was_new_ = !std::ranges::contains(places_.all_, this);
+  }
   since_ = Clock::now();
   places_.changed_.notify_all();
   return has_place;

@@ -60,6 +60,7 @@ class Places {
   Queue all_;      // Those that have had a place.
   Queue holding_;  // This and the next, the earliest first.
   Queue waiting_;
+  bool last_was_new_ = false;  // The load that last got a place.
 };
 
 }  // namespace corrow::dataset

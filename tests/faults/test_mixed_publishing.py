@@ -36,6 +36,15 @@ def test_names_and_rights_hold_on_both_releases_and_after_the_upgrade(mixed):  #
                     assert corrow.read_result(f"corrow://{name}", allowed).table == result.table
                 one.restrict(["ana"])
                 assert_shown_to_ana_alone(name, reader)
+                assert [each["version"] for each in other.published(name)] == [1]
+
+                eve = corrow.Database(one.add_user(f"eve-{name}", "read", expires="2200-01-01"), "own", 60)
+                with eve, eve.through(reader) as changed:
+                    with pytest.raises(corrow.DeniedError):
+                        changed.load(events(writer + 1))
+                    one.set_user(f"eve-{name}", "write")
+                    changed.load(events(writer + 1))
+                assert f"eve-{name}" in other.read("users")["expires"]
 
         for machine in mixed[2:]:
             restart(machine, shutil.which("corrowd"))

@@ -1,5 +1,7 @@
 #include "simulation/machines.h"
 
+#include <print>
+
 namespace corrow {
 namespace {
 
@@ -16,8 +18,12 @@ constexpr int kStretchOnSeveralDisks = 1;
 #endif
 constexpr int kMostStretch = 8;
 
-// The nodes' times suit a test that has three cores. This is how many times less it gets now, rounded down.
+// Under a sanitizer the nodes' times need three cores. This is how many times less the test gets now, rounded
+// down.
 int shortage_of_cores() {
+#if !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
+  return 1;
+#else
   constexpr Duration kWork = 50ms;
   const auto work = [&] {
     for (const Duration begun = thread_time(); thread_time() < begun + kWork;) continue;
@@ -27,6 +33,7 @@ int shortage_of_cores() {
     const std::array threads{std::jthread(work), std::jthread(work), std::jthread(work)};
   }
   return static_cast<int>((Clock::now() - start) / kWork);
+#endif
 }
 
 }  // namespace
@@ -36,6 +43,7 @@ Machines::Machines(uint64_t seed, uint32_t segment_rows, bool coded, bool severa
       stretch_(
           std::clamp(shortage_of_cores() * (several_disks ? kStretchOnSeveralDisks : 1), 1, kMostStretch)),
       network_(seed) {
+  if (stretch_ > 1) std::println("the nodes' times are stretched {} times", stretch_);
   options_.cores = 2;
   options_.cache_bytes = 16 << 10;
   options_.datasets.segment_rows = segment_rows;

@@ -39,7 +39,9 @@ void enter(std::list<Greedy>& loads, Places& places, const std::string& user) {
 TEST(Places, MoreUsersThanPlacesAllGetTurns) {
   Places places(2, 4ms);
   std::list<Greedy> loads;
-  for (const char* user : {"ana", "ana", "bob", "eve"}) enter(loads, places, user);
+  for (const char* user :
+       {"ana", "ana", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m", "n", "o"})
+    enter(loads, places, user);
   EXPECT_TRUE(
       eventually([&] { return std::ranges::all_of(loads, [](auto& load) { return load.turns > 2; }); }));
 }
