@@ -50,6 +50,7 @@ The times of the banded forms lay within each other's noise, at 0.5 to 0.8 of 0.
 - **That reading was the cost.** A third of the bytes gave only 0.7 of the time. Searches that had a list in 0.9.0 already cost 4 to 8 ns an entry: in picks from memory, in vetoes around each member, and in the join.
 - **That a chunk could end whenever one branch had found enough.** Another branch had then not begun, so the chunk ended at its first row, and a page made no progress. Each branch now reads at least a block.
 - **That bands could take half the room.** With 60 unused columns the standard search then lost its skims of pairs. And without a reserve, pairs left none for short lists of flags.
+- **That only the newest format counts as converted.** Before `finalise` an older segment becomes format 7, and nodes then went on reading its swept object. `tests/formats/test_friends.py` showed it.
 - **That one more proved limit is harmless.** The new limit on `r` displaced the analyst's own length in the proof of a correction with a pole, and one search of `balloon` fell to all rows.
 
 ## What it costs, and what is left
@@ -61,4 +62,4 @@ The times of the banded forms lay within each other's noise, at 0.5 to 0.8 of 0.
 | Upper limits prune only where there is one size | With `energy` and `hits`, a row of any band may be small in one of them |
 | A second size dilutes the ranks | On `modules` the pool's triggers have a `charge`, so the bands begin at 1 MeV, and prompts from 0.7 MeV read all rows' tiles |
 | Cuts that pass NaN | No band has those rows |
-| Before `finalise`, segments are written as by 0.9.0 | They are converted with the rest, at the cost of a load |
+| Before `finalise`, segments have no bands | They are converted with the rest, at the cost of a load. Those too short for skims are left as they are |

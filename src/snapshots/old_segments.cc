@@ -15,13 +15,15 @@ OldSegments::OldSegments(Catalog& catalog, Duration lag)
 
 void OldSegments::note(const std::string& key, const pb::Segment* record) {
   std::lock_guard lock(mutex_);
-  if (record == nullptr) {
-    entries_.erase(key);
-  } else if (record->format() >= kStoredFormat) {
-    converted_ += entries_.erase(key);
-  } else {
-    entries_[key] = {record->first_row(), from_record(*record)};
+  if (record == nullptr) return void(entries_.erase(key));
+  const SegmentInfo stored = from_record(*record);
+  if (const auto known = entries_.find(key); known != entries_.end()) {
+    converted_ += known->second.stored.format < stored.format;
+    entries_.erase(known);
   }
+  // Without skims, the last two formats are the same.
+  if (stored.format < (stored.rows < kLeastSkimmedRows ? kColumnFormat : kStoredFormat))
+    entries_[key] = {record->first_row(), stored};
 }
 
 uint64_t OldSegments::converted() {
