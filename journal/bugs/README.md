@@ -126,7 +126,8 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### The second site
 
-[unfinished-import](unfinished-import.md)
+[unfinished-import](unfinished-import.md), [export-keeps-lost-batches](export-keeps-lost-batches.md), [exports-that-no-import-took](exports-that-no-import-took.md),
+[import-asks-every-dataset](import-asks-every-dataset.md), [salvage-of-an-import](salvage-of-an-import.md), [older-export-republishes](older-export-republishes.md)
 
 [import-friend-tag-lacks-values](import-friend-tag-lacks-values.md), [import-of-older-export](import-of-older-export.md), [import-reverts-to-deleted-run](import-reverts-to-deleted-run.md),
 [import-forgotten-in-restore](import-forgotten-in-restore.md), [import-believes-messages](import-believes-messages.md), [import-opens-friend](import-opens-friend.md),

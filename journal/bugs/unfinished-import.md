@@ -8,4 +8,4 @@
 
 **Fix.** Unseen changes get the date of the switch. A first import restricts before it stores.
 
-**Tests.** `tests/second_site/test_unfinished.py`. It also has the tester's two finds that are still open.
+**Tests.** `tests/second_site/test_unfinished.py`.

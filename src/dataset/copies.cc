@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/mix.h"
 #include "catalog/restore.h"
 #include "friends/parts.h"
 #include "load/copy.h"
@@ -15,6 +16,29 @@
 namespace corrow::dataset {
 namespace {
 
+// Gives versions their ids in an answer.
+//
+// A run that was live in a recovery may have lost batches which an export has, and gone on with other events
+// under the same write. So an export knows the run by another id from then on. That id follows the run's
+// appenders up to the first after the recovery, since every process is new after a restore.
+struct Ids {
+  std::string operator()(uint32_t run, uint64_t write) const {
+    const auto version =
+        are_for_export ? catalog.view().read<pb::Version>(key::version({write, run})) : nullptr;
+    if (!version || !version->live().has_recovered_until()) return version_text(write);
+    const Nanos recovered = version->live().recovered_until();
+    write = mix(write + static_cast<uint64_t>(recovered));
+    for (const pb::Version::Appender& appender : version->live().appenders()) {
+      write = mix(write + appender.process());
+      if (appender.first_until() > recovered) break;
+    }
+    return version_text(write);
+  }
+
+  Catalog& catalog;
+  bool are_for_export;
+};
+
 Numberings settled_numberings(Context& context, const Caller& caller, const std::string& dataset,
                               uint32_t run) {
   Numberings all(context.histories, context.catalog.view(), dataset, run);
@@ -22,14 +46,14 @@ Numberings settled_numberings(Context& context, const Caller& caller, const std:
 }
 
 // Null if the run has had just one version, and is no copy.
-Json describe_numberings(const Numberings& all, uint32_t run, bool is_live) {
+Json describe_numberings(const Numberings& all, const Ids& ids, uint32_t run, bool is_live) {
   const auto differs = [&](const Numberings::Version& each) {
     return is_live || !all.all_agree_with(each.id.write);
   };
   const bool is_renumbered = all.is_renumbered_elsewhere() || std::ranges::any_of(all.versions(), differs);
   Json groups = Json::array();
   for (const std::set<uint64_t>& group : all.groups())
-    groups.push_back(std::vector(std::from_range, group | std::views::transform(version_text)));
+    groups.push_back(std::vector(std::from_range, group | std::views::transform(std::bind_front(ids, run))));
   if (groups.empty() && !is_renumbered) return nullptr;
   return {{"run", run},
           {"groups", std::move(groups)},
@@ -74,23 +98,23 @@ uint64_t numbering_of(Context& context, const Caller& caller, const std::string&
   return id.write;
 }
 
-void describe_version(Context& context, const Caller& caller, const std::string& dataset, VersionId id,
-                      Json& entry) {
+void describe_version(Context& context, const Caller& caller, const std::string& dataset, const Ids& ids,
+                      VersionId id, Json& entry) {
   const auto version = context.catalog.view().read<pb::Version>(key::version(id));
   if (!version) return;
   if (!version->original().empty()) entry["original"] = version->original();
   if (!version->has_addition()) {
     entry["declared"] = version->declared();
     entry["vouched"] = is_vouched(*version);
-    entry["numbering"] = version_text(numbering_of(context, caller, dataset, id));
+    entry["numbering"] = ids(id.run, numbering_of(context, caller, dataset, id));
     return;
   }
   const std::string& of = version->addition().of_dataset();
   entry["of"] = of;
   if (entry["kept"] == false) return;
   id.write = strictest_added_to(context, caller, of, id);
-  entry["added_to"] = id.write != 0 ? Json(version_text(id.write)) : Json();
-  entry["numbering"] = version_text(numbering_of(context, caller, of, id));
+  entry["added_to"] = id.write != 0 ? Json(ids(id.run, id.write)) : Json();
+  entry["numbering"] = ids(id.run, numbering_of(context, caller, of, id));
 }
 
 // Grows with whatever an export of the dataset may show: its changes, tags and batches, and the results that
@@ -107,6 +131,18 @@ Json sequence_of(Context& context, const CatalogView& view, const std::string& d
   return {int64_t{epoch_of(view)} + 1, count, current_snapshot(view, table).watermark};
 }
 
+// Tells the dataset from all others, on any cluster. A copy may begin without a write.
+Json own_origin(const CatalogView& view, const std::string& dataset, const RunTable& table) {
+  if (table.revision == 0) return nullptr;
+  const auto first = change_at(view, dataset, 1);
+  if (first->has_imported()) return version_text(hash_bytes(dataset, first->secret()));
+  for (uint64_t revision = 1; revision <= table.revision; ++revision) {
+    for (const pb::Change::Run& run : view.get<pb::Change>(key::change(dataset, revision))->runs())
+      if (run.version() != 0) return version_text(run.write());
+  }
+  return nullptr;
+}
+
 // What an export takes at one moment, and what imports have made of the dataset.
 Json describe_state(Context& context, const CatalogView& view, const std::string& dataset,
                     const RunTable& table, const CopyState& copy) {
@@ -120,6 +156,7 @@ Json describe_state(Context& context, const CatalogView& view, const std::string
   for (const auto& [original, id] : last_import(view, dataset, table).cited())
     originals.push_back(Json::array({original, id}));
   return {{"revision", table.revision},
+          {"origin", own_origin(view, dataset, table)},
           {"key", table.key},
           {"published", table.is_published},
           {"latest", table.exists() ? Json(current_snapshot(view, table).text()) : Json()},
@@ -155,11 +192,29 @@ std::string original_of(const pb::Tag& tag, uint64_t origin) {
   return mark && mark->origin == origin ? mark->original : tag.original();
 }
 
+Json list_copies(Context& context, const Caller& caller, const Json& request) {
+  const uint64_t origin = version_in(request, "origin");
+  context.catalog.sync();
+  require_recovered(context.catalog.view());
+  Json copies = Json::array();
+  const std::vector<std::string> names = dataset_names(context.catalog.view());
+  for (const std::string& name : names) {
+    const CatalogView view = context.catalog.view();
+    const auto table = context.tables.latest(view, name);
+    if (!table->exists() || table->is_published) continue;
+    const CopyState copy = copy_state(view, name, *table);
+    if (copy.origin == origin && context.readers.may_read(view, caller, name))
+      copies.push_back({{"name", name}, {"sequence", copy.sequence}});
+  }
+  return {{"datasets", std::move(copies)}};
+}
+
 Json list_changes(Context& context, const Caller& caller, const Json& request) {
   // What an entry takes as JSON and as text, with the longest message.
   constexpr size_t kBytesForEntry = 4000;
   const std::string dataset = dataset_of(request);
   const uint64_t since = has(request, "since") ? number_of(request, "since") : 0;
+  const Ids ids{context.catalog, flag_of(request, "for_export")};
   context.catalog.sync();
   require_recovered(context.catalog.view());
   std::shared_ptr<const RunTable> table;
@@ -199,13 +254,14 @@ Json list_changes(Context& context, const Caller& caller, const Json& request) {
     for (const pb::Change::Run& run : change->runs()) {
       Json entry = entry_for(run.run(), run.version());
       if (const VersionId id{run.write(), run.run()}; run.version() != 0) {
-        entry["id"] = version_text(id.write);
+        entry["id"] = ids(id.run, id.write);
         entry["message"] = change->author().message();
         entry["span"] = run.has_span() ? Json::array({run.span().start(), run.span().end()}) : Json();
         entry["kept"] = kept.contains(id);
         if (const auto mark = import_mark(change->author(), id.run); mark && mark->origin == copy.origin)
           entry.update({{"original", mark->original}, {"is_marked", true}});
-        describe_version(context, caller, dataset, id, entry);
+        if (change->has_published() && change->has_imported()) entry["original"] = "";
+        describe_version(context, caller, dataset, ids, id, entry);
         if (!entry.contains("of") && !change->has_published()) runs_of_events.insert(id.run);
       }
       changes.push_back(std::move(entry));
@@ -214,7 +270,7 @@ Json list_changes(Context& context, const Caller& caller, const Json& request) {
   Json& numberings = answer["numberings"] = Json::array();
   for (const uint32_t run : runs_of_events) {
     Json own =
-        describe_numberings(settled_numberings(context, caller, dataset, run), run, table->is_live(run));
+        describe_numberings(settled_numberings(context, caller, dataset, run), ids, run, table->is_live(run));
     if (!own.is_null()) numberings.push_back(std::move(own));
   }
   answer["changes"] = std::move(changes);

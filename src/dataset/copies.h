@@ -17,6 +17,9 @@ CopyState copy_state(const CatalogView& view, const std::string& dataset, const 
 // The id of its snapshot at `origin`, or "" if no import made the tag.
 std::string original_of(const pb::Tag& tag, uint64_t origin);
 
+// The action "datasets", if the request names an "origin": just the copies of that.
+Json list_copies(Context& context, const Caller& caller, const Json& request);
+
 // The action "changes".
 Json list_changes(Context& context, const Caller& caller, const Json& request);
 

@@ -186,8 +186,10 @@ void Datasets::add_operations(Api& api) {
       Role::kRead, std::bind_front(&dataset::stored_ranges, std::ref(context), std::ref(state.snapshots))};
   api.actions["log"] = {Role::kRead, std::bind_front(&dataset::report_log, std::ref(context))};
   api.actions["changes"] = {Role::kRead, std::bind_front(&dataset::list_changes, std::ref(context))};
-  api.actions["datasets"] = {
-      Role::kRead, [&context](const Caller& caller, const Json&) { return list_datasets(context, caller); }};
+  api.actions["datasets"] = {Role::kRead, [&context](const Caller& caller, const Json& request) {
+                               return dataset::has(request, "origin") ? list_copies(context, caller, request)
+                                                                      : list_datasets(context, caller);
+                             }};
   api.actions["restrict"] = {Role::kAdmin,
                              [&context](const Caller& caller, const Json& request) {
                                restrict_dataset(context, caller, request);

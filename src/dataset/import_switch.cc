@@ -215,7 +215,8 @@ class Switch {
     const bool lacks_a_tag = sequence_[0] == 0 && !copy.sequence.empty() &&
                              sequence_[1] == copy.sequence[1] &&
                              std::ranges::any_of(changes.untagged, is_users);
-    if (sequence_ < copy.sequence || lacks_a_tag)
+    if (sequence_ < copy.sequence || lacks_a_tag ||
+        (copy.sequence.empty() && has_had_later(view, table, origin)))
       fail(Fault::kConflict, "this is an older export than '{}' has had", dataset_);
     return changes;
   }
@@ -228,12 +229,14 @@ class Switch {
     pb::Imported& imported = *change.mutable_imported();
     const TagChanges tags = judge(view, table, imported.origin());
     imported.set_is_unseen(false);
-    imported.set_makes_snapshot(!entries.empty() || table.staged || !table.exists());
+    imported.set_makes_snapshot(!entries.empty() || table.staged || !table.exists() ||
+                                (!imported.is_published() && change.watermark() != table.watermark));
     imported.mutable_sequence()->Assign(sequence_.begin(), sequence_.end());
     change.mutable_key()->mutable_columns()->Assign(key_.begin(), key_.end());
     // Nothing reads a name's earlier snapshots, so its unpublished versions are freed.
-    if (imported.is_published() && !entries.empty())
-      change.mutable_removal()->mutable_expiry()->set_before(table.revision + 1);
+    if (imported.is_published() ? !entries.empty() : table.is_published)
+      change.mutable_removal()->mutable_expiry()->set_before(
+          (imported.is_published() ? table.revision : table.shown_revision) + 1);
     for (const Json& cited : list_in(request_, "cited"))
       (*imported.mutable_cited())[text_of(cited, "original")] = snapshot_in(view, cited).text();
     for (const std::string& name : tags.made | std::views::take(kTagsInChange))
@@ -252,6 +255,15 @@ class Switch {
  private:
   static std::map<std::string, std::string> cited_in(const pb::Imported& imported) {
     return {imported.cited().begin(), imported.cited().end()};
+  }
+
+  // A name that has lost its last version is no copy any more. But what was unpublished must stay so.
+  bool has_had_later(const CatalogView& view, const RunTable& table, uint64_t origin) const {
+    return std::ranges::any_of(std::views::iota(uint64_t{1}, table.revision + 1), [&](uint64_t revision) {
+      const pb::Imported& had = view.get<pb::Change>(key::change(dataset_, revision))->imported();
+      return flag_of(request_, "published") && had.origin() == origin &&
+             std::ranges::lexicographical_compare(sequence_, had.sequence());
+    });
   }
 
   // A change of the dataset can't commit beside an expiry that it has not seen.

@@ -14,6 +14,7 @@
 #include "snapshots/expiry.h"
 #include "snapshots/request.h"
 #include "snapshots/usage.h"
+#include "snapshots/write_limits.h"
 #include "volumes/objects.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
@@ -70,6 +71,11 @@ class Addition {
   void check_columns(const Batch& batch) const {
     if (batch.raw)
       fail(Fault::kInput, "a friend has no raw records: leave the column 'raw' out (--skip raw)");
+    // Each is stored with another that says which values it has.
+    if (constexpr size_t kMost = (kMaxColumns - kFirstSelectionColumn) / 2;
+        batch.table.columns.size() > kMost + 2)
+      fail(Fault::kInput, "there are {} columns to add; the limit is {} at a time",
+           batch.table.columns.size() - 2, kMost);
     for (const Column& column : batch.table.columns) {
       const std::string& name = column.field.name;
       if (name == "run" || name == "event" || !taken_names_.contains(name)) continue;

@@ -7,7 +7,6 @@
 #include "catalog/restore.h"
 #include "index/footer.h"
 #include "snapshots/snapshot_id.h"
-#include "snapshots/write_limits.h"
 
 namespace corrow::dataset {
 
@@ -82,8 +81,6 @@ void shape_for_load(Table& batch) {
     validities.push_back({{std::format("has\t{}", validities.size()), Type::kBool}, std::move(valid)});
   }
   if (validities.empty()) fail(Fault::kInput, "there is no column to add, beside 'run' and 'event'");
-  if (constexpr size_t kMost = (kMaxColumns - kFirstSelectionColumn) / 2; validities.size() > kMost)
-    fail(Fault::kInput, "there are {} columns to add; the limit is {} at a time", validities.size(), kMost);
   batch.columns.append_range(validities | std::views::as_rvalue);
   // With one time for all, event order is that of the numbers.
   batch.columns.push_back({{"time", Type::kInt64}, Bytes(batch.rows * sizeof(Nanos), 0)});

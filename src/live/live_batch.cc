@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "expr/derive.h"
+#include "snapshots/column_limit.h"
 #include "snapshots/events.h"
 #include "snapshots/request.h"
 #include "snapshots/write_limits.h"
@@ -88,6 +89,7 @@ void LiveBatch::receive(const Json& request, const Upload& upload, const IsEarly
     memory_.grow(bytes_to_append(*batch, steps.size()), is_early(*this));
     derivation.apply(batch->table, std::move(batch->decimals), batch->timestamps);
     if (batch->table.find("run") == nullptr) add_run_column(batch->table, who.run);
+    check_column_limit(batch->table);
     Table part = to_events(std::move(batch->table), batch->raw, events.rows);
     if (batch->raw) {
       records.resize(events.rows);

@@ -38,7 +38,9 @@ pb::Change unseen_change(const std::string& dataset, const RunTable& table, uint
   require_origin(dataset, table.origin, origin);
   if (table.live)
     fail(Fault::kConflict, "run {} is live in '{}': import under another name", table.live->id.run, dataset);
-  if (const RunTable& all = table.with_unseen(); !all.closed.empty() && all.is_published != is_published)
+  // A published name may have become a dataset at its origin. A dataset's tags keep it from the reverse.
+  if (const RunTable& all = table.with_unseen();
+      !all.closed.empty() && all.is_published != is_published && (is_published || table.origin != origin))
     fail(Fault::kConflict, "'{}' is a {}: import under another name", dataset,
          all.is_published ? "published name" : "dataset");
   pb::Change change;

@@ -5,6 +5,7 @@
 
 #include "load/lost_index.h"
 #include "load/saved_time.h"
+#include "snapshots/column_limit.h"
 #include "snapshots/write_limits.h"
 #include "writing/digest.h"
 #include "writing/record_digest.h"
@@ -134,6 +135,7 @@ void Intake::submit(Table table, std::optional<RawColumn> raw, Table saved) {
 
 Intake::Prepared Intake::prepare(Table table, const std::optional<RawColumn>& raw, Table saved,
                                  uint64_t first_row) const {
+  if (encoder_ == nullptr) check_column_limit(table);  // Only a friend brings an encoder.
   Prepared batch{to_events(std::move(table), raw, first_row)};
   Table& events = batch.events;
   std::map<uint32_t, uint64_t> digests;

@@ -131,6 +131,7 @@ class Leftovers {
   Writes unusable_;  // A friend's values.
   std::set<std::string> unusable_columns_;
   Removals removals_;
+  Writes imports_;  // Their switches, by revision.
   std::optional<std::vector<std::string>> key_;
 };
 
@@ -239,9 +240,13 @@ bool Leftovers::was_loaded_again(const pb::Note::Step& step, VersionId id) const
 void Leftovers::add_step(const pb::Note::Step& step) {
   // Its client has then tried again, or been told that it failed.
   const bool was_unanswered = !reading_.lacks_many && own_.reached && step.revision() > *own_.reached;
-  if (step.change().has_removal() && !step.change().has_repeat() && !step.change().has_key() &&
-      step.change().findings().empty() && !was_unanswered)
+  if (step.change().has_imported()) {
+    if (!step.change().imported().is_unseen() && !was_unanswered)
+      imports_.add(step.revision(), step.change().secret());
+  } else if (step.change().has_removal() && !step.change().has_repeat() && !step.change().has_key() &&
+             step.change().findings().empty() && !was_unanswered) {
     removals_.add(step);
+  }
   if (step.change().has_key() && !was_unanswered)
     key_.emplace(std::from_range, step.change().key().columns());
   std::vector<Entry> change;
@@ -296,6 +301,13 @@ std::vector<std::string> Leftovers::doubts() const {
                     "batches that their dataset lacks; no search can use them, so add them again",
                     std::vector(std::from_range, unusable_columns_), unusable_.text()),
         unusable_.digest);
+  }
+  if (!imports_.numbers.empty()) {
+    add(std::format(
+            "the disks show that its changes {} ended an import; it would stay as it is now, unless you "
+            "import again",
+            imports_.text()),
+        imports_.digest);
   }
   if (!removals_.changes.numbers.empty()) add(removals_.text(), removals_.changes.digest);
   const auto table = reading_.context.tables.latest(view(), dataset_);
@@ -365,6 +377,7 @@ void Leftovers::keep() const {
     for (Entry entry : change) {
       if (published.contains(id_of(entry))) {
         *step.mutable_change() = *published.at(id_of(entry));
+        step.mutable_change()->clear_imported();  // No switch follows.
         continue;
       }
       std::vector<VersionId>& ids = versions[entry.run()];

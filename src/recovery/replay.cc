@@ -252,8 +252,7 @@ std::string Replay::propose(uint64_t salt) {
 
 void Replay::save_proposal() {
   if (!live_) return;
-  if (const auto watermark = watermark_of(live_->version))
-    live_->version.mutable_live()->set_recovered_until(*watermark);
+  live_->version.mutable_live()->set_recovered_until(watermark_of(live_->version).value_or(kNoWatermark));
   catalog_.put_runs(dataset_, {&*live_, 1});
 }
 

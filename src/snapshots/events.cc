@@ -76,9 +76,6 @@ void remove_nulls(Column& column, uint64_t first_row) {
 }
 
 void check_columns(const Table& batch) {
-  if (batch.columns.size() > kMaxColumns) {
-    fail(Fault::kInput, "the events have {} columns; the limit is {}", batch.columns.size(), kMaxColumns);
-  }
   std::set<std::string_view> names;
   for (const Column& column : batch.columns) {
     const std::string& name = column.field.name;

@@ -1,6 +1,7 @@
 """Whatever the first site may do with friends and results can be exported and imported, again and again."""
 
 import io
+import itertools
 import json
 
 import corrow
@@ -8,6 +9,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from corrow import publishing
+from corrow.connection import Connection
 
 from tests.second_site.test_other_features import copy, db, move  # noqa: F401
 from tests.second_site.test_second_site import SPAN, T0, second  # noqa: F401
@@ -179,3 +181,75 @@ def test_a_malformed_result_stops_no_export_of_what_it_cites(db, move, search):
         move("")
     with pytest.raises(corrow.InputError):
         move(".p")
+
+
+def test_a_friend_has_more_columns_than_one_call_or_any_events_may(db, copy, friend, move):
+    db.load(events())
+    for call in "abc":
+        own = {f"{call}{each}": [float(each)] for each in range(400)}
+        friend.add_columns({"run": [1], "event": [1]} | own, of=db.dataset)
+    move("", ".f")
+    assert copy.snapshot().count(prompt="a1 == 1 and c399 == 399", friends=[friend.dataset]) == 1
+    with pytest.raises(corrow.InputError, match="499 columns to add; the limit is 498"):
+        friend.add_columns(
+            {"run": [1], "event": [1]} | {f"d{each}": [1] for each in range(499)}, of=db.dataset
+        )
+
+
+@pytest.mark.parametrize(("was", "becomes"), [*itertools.permutations(["events", "friend", "published"], 2)])
+def test_a_name_is_used_again_for_another_kind(db, copy, friend, move, tmp_path, was, becomes):
+    def make(kind):
+        if kind == "published":
+            (table := tmp_path / "scale.csv").write_text("run,scale\n1,1\n")
+            db.publish(friend.dataset, table)
+        elif kind == "friend":
+            friend.add_columns(values(1), of=db.dataset)
+        else:
+            friend.load(events(count=7))
+
+    db.load(events())
+    make(was)
+    move("", ".f")
+    db.unpublish(f"{friend.dataset}@1") if was == "published" else friend.delete(all=True, yes=True)
+    make(becomes)
+    there = copy._for_dataset(friend.dataset)
+    if becomes == "published":  # The second site may have tagged the dataset.
+        with pytest.raises(corrow.ConflictError, match="delete --all"):
+            move(".f")
+        there.delete(all=True, yes=True)
+    else:
+        friend.snapshot().tag("paper")
+    move(".f", ".f")
+    assert len(copy.published(friend.dataset)) == (becomes == "published")
+    if becomes == "friend":
+        assert scored(copy, own="paper") == 100
+    elif becomes == "events":
+        assert there.snapshot("paper").count() == 7
+
+
+@pytest.mark.parametrize("is_tagged", [False, True])
+def test_a_watermark_moves_though_no_run_does(db, copy, move, is_tagged):
+    db.load(events())
+    move("")
+    db.load(events(2))
+    db.delete(2, yes=True)
+    if is_tagged:
+        db.snapshot().tag("paper")
+    move("")
+    for tag in None, *db.tags():
+        assert copy.snapshot(tag).watermark == db.snapshot(tag).watermark
+
+
+def test_an_import_asks_about_no_other_dataset_and_about_its_own_once(db, copy, move, tmp_path, monkeypatch):
+    result = db.load(events()).search()
+    for _ in range(3):
+        db.publish(name := f"{db.dataset}.p", result)
+    copy._for_dataset(f"{db.dataset}.other").load(events())
+    move("")
+    db._for_dataset(name).export(tmp_path / "out")
+    asked, read = [], Connection.read
+    monkeypatch.setattr(
+        Connection, "read", lambda *words, **keys: asked.append(keys.get("dataset")) or read(*words, **keys)
+    )
+    copy._for_dataset(name).import_from(tmp_path / "out")
+    assert [each for each in asked if each not in (None, name)] == [db.dataset]

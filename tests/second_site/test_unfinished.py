@@ -45,7 +45,6 @@ def test_a_restricted_dataset_is_hidden_from_its_first_import_on(db, copy, tmp_p
         other.usage()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an emptied name forgets its last export")
 def test_an_older_export_brings_back_no_unpublished_version(db, copy, tmp_path):
     (table := tmp_path / "cal.csv").write_text("run,scale\n1,1.5\n")
     for _ in range(2):
@@ -61,7 +60,6 @@ def test_an_older_export_brings_back_no_unpublished_version(db, copy, tmp_path):
     assert copy.published(copy.dataset) == []
 
 
-@pytest.mark.xfail(strict=True, raises=corrow.InputError, reason="a copy without a version has no origin")
 def test_an_empty_copy_can_be_exported(db, copy, tmp_path):
     db.load(events(1))
     db.delete(1, yes=True)
@@ -69,3 +67,8 @@ def test_an_empty_copy_can_be_exported(db, copy, tmp_path):
         source.export(tmp_path)
         target.import_from(tmp_path, name=source.dataset)
     assert target.snapshot().runs == {}
+    db.load(events(2))
+    for source, each in (db, copy), (copy, target):
+        source.export(tmp_path)
+        each.import_from(tmp_path, name=source.dataset)
+    assert target.snapshot().count() == 1

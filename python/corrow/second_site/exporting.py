@@ -43,7 +43,7 @@ class _Snapshots:
 
     def __init__(self, db: Connection, dataset: str, known_citations: Json) -> None:
         self.citations = names.citations(db, dataset, known_citations)
-        self.history = History(db, dataset)
+        self.history = History(db, dataset, for_export=True)
         if self.history.latest is None:
             raise InputError(f"there is no dataset {dataset!r}")
         self.tags, self.latest = self.history.tags, self.history.latest
@@ -82,10 +82,8 @@ def export(db: Connection, place: PathLike, part: Sequence[int] | None) -> Json:
         history = History(db, db.dataset)
         if history.origin and earlier.get("origin", history.origin) != history.origin:
             raise ConflictError(f"{folder} holds another dataset of this name: export to a new folder")
-        is_withdrawn = not history.latest and any(
-            each["action"] == "unpublish" for each in history.changes[-1:]
-        )
-        if history.is_published or is_withdrawn or earlier.get("kind") == "published":
+        unpublishes = any(each["action"] == "unpublish" for each in history.changes[-1:])
+        if history.is_published if history.latest else unpublishes or earlier.get("kind") == "published":
             manifest = names.export(history, folder, is_own)
         else:
             manifest = _Export(db, folder, earlier.get("citations", {})).run(is_own)
@@ -181,7 +179,7 @@ class _Export:
             return stored.id
         write, run = stored.made["id"], stored.run
         others = [description for _, description in files.versions.values()]
-        # A live run only grows, so its pieces serve again.
+        # Under one id a live run only grows, so its pieces serve again.
         starts = [_first_pieces(each["pieces"], run["rows"]) for each in others if each["write"] == write]
         pieces = max(starts, key=_rows_in, default=[])
         schema = schema_of(run["columns"]).append(pa.field("address", fetch.ADDRESS))

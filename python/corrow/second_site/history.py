@@ -14,11 +14,12 @@ NO_CHANGES = 2**32 - 1
 class History:
     """The action `changes`, at one moment. A *version* is the change that made it."""
 
-    def __init__(self, db: Connection, dataset: str, since: int = 0) -> None:
+    def __init__(self, db: Connection, dataset: str, since: int = 0, *, for_export: bool = False) -> None:
         self.db, self.dataset = db, dataset
-        answer = self.read("changes", since=since)
+        answer = self.read("changes", since=since, for_export=for_export, ignorable=["for_export"])
         if "sequence" not in answer:
             raise ConflictError("a node has an earlier release than this client: upgrade the cluster first")
+        self.origin: str | None = answer["origin"]  # Tells this dataset from all others, on any cluster.
         self.revision: int = answer["revision"]
         self.sequence: list[int] = answer["sequence"]
         self.key: list[str] = answer["key"]
@@ -36,11 +37,6 @@ class History:
             _apply(change, self.staged)
             if not change["unseen"]:
                 _apply(change, self.current)
-
-    @property
-    def origin(self) -> str | None:
-        """Tells this dataset from all others, on any cluster."""
-        return next((change["id"] for change in self.changes if "id" in change), None)
 
     def read(self, action: str, **request: object) -> Json:
         return self.db.read(action, dataset=self.dataset, **request)

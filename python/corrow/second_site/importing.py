@@ -92,16 +92,13 @@ class _Import:
         def table(snapshot: str) -> dict[int, str]:
             return {run: copies[run][each]["id"] for run, each in self._originals(snapshot).items()}
 
-        def watermark(snapshot: str) -> int | None:
-            return None if self._base else order_of(snapshot)[1]
-
         for snapshot in new:
-            snapshots[snapshot] = self._switch.add_snapshot(table(snapshot), watermark(snapshot))
+            snapshots[snapshot] = self._switch.add_snapshot(table(snapshot), self._watermark(snapshot))
         self._switch.make(
             table(latest),
             snapshots,
             self._cited,
-            watermark=watermark(latest),
+            watermark=self._watermark(latest),
             lines=list(self._lines(table(latest), copies)),
             numberings=[] if self._base else list(self._numberings()),
         )
@@ -110,19 +107,22 @@ class _Import:
     def _originals(self, snapshot: str) -> dict[int, str]:
         return {int(run): each for run, each in self._manifest["snapshots"][snapshot].items()}
 
+    def _watermark(self, snapshot: str) -> int | None:
+        return None if self._base else order_of(snapshot)[1]
+
     def _known(self, snapshots: set[str]) -> dict[str, str]:
-        """The ids here of those for which a snapshot with just their versions stands."""
+        """The ids here of those for which a snapshot with just their versions and watermark stands."""
         standing = [*(own for _, own in self._here.copy["snapshots"]), *filter(None, [self._here.latest])]
         by_runs = {
             own: frozenset((run, each.get("original")) for run, each in table.items())
             for own, table in self._here.tables(standing)
         }
-        earlier, anywhere = dict(self._here.copy["snapshots"]), {runs: own for own, runs in by_runs.items()}
-        known = {}
+        anywhere = {(runs, self._watermark(own)): own for own, runs in by_runs.items()}
+        earlier, known = dict(self._here.copy["snapshots"]), {}
         for snapshot in snapshots:
-            if (runs := frozenset(self._originals(snapshot).items())) in anywhere:
-                stays = by_runs.get(earlier.get(snapshot, "")) == runs
-                known[snapshot] = earlier[snapshot] if stays else anywhere[runs]
+            runs, own = frozenset(self._originals(snapshot).items()), earlier.get(snapshot, "")
+            if own := own if by_runs.get(own) == runs else anywhere.get((runs, self._watermark(snapshot))):
+                known[snapshot] = own
         return known
 
     def _copies(self, here: History) -> dict[int, dict[str, Json]]:
@@ -207,9 +207,7 @@ class _Base:
 
     def __init__(self, friend: History, of: Json) -> None:
         own = next((each["of"] for each in friend.current.values() if "of" in each), None)
-        self._history = base = History(
-            friend.db, own or find_copy(friend.db, of["dataset"], of["origin"]).dataset
-        )
+        self._history = base = History(friend.db, own or find_copy(friend.db, of["dataset"], of["origin"]))
         if base.copy["origin"] != of["origin"] or not base.latest:
             raise ConflictError(
                 f"{friend.dataset!r} is a friend of another dataset: import under another name"
@@ -236,7 +234,7 @@ def _parent(version: Json, copies: dict[str, Json]) -> Json:
     """A copy with the records of all its events, or else of a live run's events before the time `since`."""
     starts = []
     for original, copy in copies.items():
-        write, end, *_ = original.split("_")
+        write, end, *_ = f"{original}_None".split("_")  # A friend's version has no end.
         if end != "None" and write in version["within"] and int(end) >= version["within"][write]:
             return {"parent": copy["id"], "since": None}
         if end != "None" and write == version["write"]:

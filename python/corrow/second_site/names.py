@@ -4,6 +4,7 @@ import re
 import warnings
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -16,7 +17,7 @@ from corrow.lookup import Lookup
 from corrow.origin import Origin
 from corrow.second_site.copies import find_copy
 from corrow.second_site.folder import Folder
-from corrow.second_site.history import History
+from corrow.second_site.history import NO_CHANGES, History
 from corrow.second_site.switch import Switch
 from corrow.wire import Json
 
@@ -91,12 +92,17 @@ def export(history: History, folder: Folder, is_own: Callable[[int], bool]) -> J
         "sequence": history.sequence,
         "versions": [version | files[key_of(version)] for version in versions],
         "unpublished": [_name(made) for made in _ever(history) if made["run"] not in history.current],
-        "origins": {name: History(history.db, name).origin for name in held},
+        "origins": {name: History(history.db, name, NO_CHANGES).origin for name in held},
     }
 
 
 def import_versions(here: History, folder: Folder, manifest: Json) -> bool:
     """Any job stores all that are left. A version that was unpublished here stays so."""
+    if here.latest and not here.is_published:
+        raise ConflictError(
+            f"{here.dataset!r} is a dataset here. Import under another name, or first "
+            f"`corrow delete --all --dataset {here.dataset}`"
+        )
     db, switch = here.db, Switch(here, manifest, {})
     exported = {each["run"]: _name(each) for each in [*manifest["versions"], *manifest["unpublished"]]}
     dropped = {each["run"] for each in here.changes if not each["version"] and each["action"] == "import"}
@@ -104,14 +110,17 @@ def import_versions(here: History, folder: Folder, manifest: Json) -> bool:
     new = [version for version in manifest["versions"] if version["run"] not in had]
     if new and any(exported.get(run) != name for run, name in had.items()):
         raise ConflictError(
-            f"{db.dataset!r} has versions or runs that are not from {folder}: import under another name"
+            f"{db.dataset!r} has versions that are not from {folder}: import under another name"
         )
+    if new and not here.latest:
+        switch.restrict()  # A restore may show what was staged.
+    copy_of = cache(lambda name: History(db, find_copy(db, name, manifest["origins"][name]), NO_CHANGES))
     for version in new:
         if version["run"] not in here.staged:
             data, uses = folder.read(version), tuple(version.get("uses", ()))
             content = publishing.Content(version["kind"], version["suffix"], data, uses=uses)
             if content.kind == "result":
-                content = _moved(db, content, manifest["origins"])
+                content = _moved(db, content, copy_of)
             request = {"op": "import_published", "origin": manifest["origin"], "message": version["message"]}
             publishing.upload(db, db.dataset, content, request | _name(version))
     staged = History(db, db.dataset).staged
@@ -125,7 +134,7 @@ def import_versions(here: History, folder: Folder, manifest: Json) -> bool:
 
 
 def _ever(history: History) -> list[Json]:
-    return [made for made in history.changes if made["version"] and not made["unseen"]]
+    return [made for made in history.changes if made["action"] == "publish" and not made["unseen"]]
 
 
 def _name(version: Json) -> Json:
@@ -133,13 +142,15 @@ def _name(version: Json) -> Json:
     return {"version": version["version"], "run": version["run"]}
 
 
-def _moved(db: Connection, result: publishing.Content, origins: Json) -> publishing.Content:
+def _moved(
+    db: Connection, result: publishing.Content, copy_of: Callable[[str], History]
+) -> publishing.Content:
     if result.suffix not in published.SUFFIXES["result"]:
         raise InputError(f"a published result is in no {result.suffix!r:.20} file")
     with TemporaryDirectory(prefix="corrow-") as folder, _reading_result():
         (path := Path(folder, f"result{result.suffix}")).write_bytes(result.data)
         origin = saved.read_origin(path)
-        origin = origin.moved({name: _copy_of(db, name, origins) for name in origin.snapshots})
+        origin = origin.moved({name: _held_by(copy_of, name) for name in origin.snapshots})
         table = saved.read_table(path)
         saved.save_table(
             path, _with_own_addresses(db, origin, table) if origin.output == "rows" else table, origin
@@ -147,9 +158,9 @@ def _moved(db: Connection, result: publishing.Content, origins: Json) -> publish
         return result._replace(data=path.read_bytes(), holds=origin.snapshots)
 
 
-def _copy_of(db: Connection, name: str, origins: Json) -> str:
+def _held_by(copy_of: Callable[[str], History], name: str) -> str:
     dataset, snapshot = name.split("@")
-    copy = find_copy(db, dataset, origins[dataset])
+    copy = copy_of(dataset)
     if own := dict(copy.copy["snapshots"]).get(snapshot):
         return f"{copy.dataset}@{own}"
     raise InputError(f"a result needs the snapshot {name}: export and import {dataset!r} again first")

@@ -16,7 +16,7 @@ class Switch:
         """`tags` have the export's ids. `base` is the dataset here that a friend belongs to."""
         self._db, self._is_open = here.db, manifest["open"]
         revision, watermark = order_of(manifest.get("latest", "0-0"))
-        hidden = [base or find_copy(here.db, *each).dataset for each in manifest["hidden_with"].items()]
+        hidden = [base or find_copy(here.db, *each) for each in manifest["hidden_with"].items()]
         hidden += manifest.get("hidden_names", ())
         if not (self._is_open or hidden or manifest["readers"] is not None):
             hidden = [here.dataset]
