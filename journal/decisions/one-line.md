@@ -43,14 +43,19 @@ A record of each node's queue during a flood showed two more causes:
 | Before | 20 of 84 | 1.4; 2.8 | 6 | 0 of 7, and one was refused |
 | With the line | 0 of 72 | 1.2; 0.55 | 0 | 1 of 9 |
 | And all but the last change below | 1 of 66, and 2 of 80 alone | 1.2; 1.2 | 0 | 1 of 6 |
+| As kept, with only 2.2 cores, so at three quarters of the capacity | 4 of 79 | 2.9; 3.9 | 1, and 3 alone | 0 of 8; five in 100 s |
+| As kept, at 0.35 of it, beside 25 and 32 dear ones (`--dear-share 0.6`) | 0 of 37 and 51 | 0.81 and 0.58; 0.83 and 0.54 | 0 and 2, and 0 and 1 alone | Given up at 22 s |
 
-A dear one needs 13 s of all three cores. In a run that waited for them, with 1.7 cores, eight came within 10 s and ended in the order of their coming: after 58, 90, 98, 112, 142, 175, 191 and 198 s.
+One run is left out, in which the nodes had 1.2 to 1.7 cores: it refused 4 usual searches alone and 5 beside dear ones, and its flood got 29%.
+
+A dear one needs 13 s of all three cores. In that run, which waited for them, eight came within 10 s and ended in the order of their coming: after 58, 90, 98, 112, 142, 175, 191 and 198 s.
 
 | Ten times the capacity | Of the best rate | Median; worst, s | Hedges | Probations | Worst append, s |
 |---|---|---|---|---|---|
 | Before | 57% | 4.7; 8.0 | 110 | 11 | |
 | With the line (four runs) | 66 to 95% | 3.2 to 5.0; 8 to 10 | 53 to 122 | 5 to 11 | |
 | And the cures for floods | 87% | 2.7; 4.0 | 0 | 0 | 0.25 |
+| As kept, with only 2.3 cores | 65%, or 85% of those cores | 4.6; 6.8 | 0 | 0 | 0.42 |
 
 The best rate is that of three whole cores, and the clients share them. The two cures for floods were not measured apart.
 
@@ -62,6 +67,7 @@ The best rate is that of three whole cores, and the clients share them. The two 
 - Nothing here has run on 500 machines. A dear search's later calls go direct, so its gateway may make 500 handshakes, which hold up that node's cheap searches.
 - Beside one user's flood, others' p99 is still two to three times that at rest.
 - A search of under 1 s is not dear. If very many like it wait, it is refused after 4 s, and the client tries again.
+- Short of overload, a cheap search still puts a sound node on probation now and then, with or without dear ones.
 - Smaller dear searches that fill the cores starve larger ones.
 - A cheap search whose page takes over 60 ms needs a place in the memory budget, and dear ones may hold them all.
 - Where nodes share cores, the deal evens out a flood's queues badly: two nodes had 3.5 s while three had none.
