@@ -45,6 +45,20 @@ The times of the banded forms lay within each other's noise, at 0.5 to 0.8 of 0.
 | No skim stores events that count up | `harsh`: 38.2 to 36.8 bytes an entry, with the longer lists |
 | A band of wide rows keeps 72 bytes | Without it, rows of 130 bytes would have bands of 17% |
 
+## Whole nodes
+
+The mix's 200 searches on 59 million entries of `harsh`, scaled to a machine of 193 million. Two clusters of five nodes answered each search in turn, on four cores at a load of 120, and their counts agreed.
+This is one run, with a seed that had been looked at, and before the changes to reading and merging that came next.
+
+| | 0.9.0 | Its segments, on this build | Bands |
+|---|---|---|---|
+| Cores for five searches a second | 1.20 | 1.17 | 1.00; 0.97 |
+| Off-time: mean CPU ms; MB read | 1,903; 1,790 | 1,852; 1,805 | 1,485; 650 |
+| Standard: ms | 60 | 59 | 64; 60 |
+| Disk, GB | 7.03 | | 7.13 |
+
+**Bands alone miss the targets** of 0.4 cores, 500 ms and 400 MB.
+
 ## Wrong guesses
 
 - **That reading was the cost.** A third of the bytes gave only 0.7 of the time. Searches that had a list in 0.9.0 already cost 4 to 8 ns an entry: in picks from memory, in vetoes around each member, and in the join.
