@@ -10,6 +10,6 @@
 
 **Cost.** A search that is taken from a hidden result hides what it finds, in an open dataset too.
 
-**Left.** `events` from an unpublished result keep no trace of its restricted friend or dataset. A file from `corrow published -o` is a copy of the bytes, and does not name its own version.
+**Left.** More of its kind, which [one place for all inputs](outputs-forgot-their-sources.md) ended.
 
-**Tests.** `test_what_is_made_from_a_hidden_result_is_hidden` and, expected to fail, `test_events_that_a_hidden_friend_chose_are_hidden` in `tests/publishing/test_restrictions.py`.
+**Tests.** `test_what_is_made_from_a_hidden_result_is_hidden` and `test_events_that_a_hidden_friend_chose_are_hidden` in `tests/publishing/test_restrictions.py`.

@@ -11,7 +11,7 @@ from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.errors import InputError
 from corrow.fetch import ADDRESS
-from corrow.origin import Origin
+from corrow.origin import ORIGIN_KEY, Origin
 from corrow.pairs import Pairs
 from corrow.same_events import renumbering
 from corrow.same_values import same_values
@@ -107,14 +107,17 @@ def compare(
             differs |= ~same_values(db, old[name], new[name])
     gained, only_later = _unmatched(new_side, both["after"], old_side, hidden)
     lost, only_earlier = _unmatched(old_side, both["before"], new_side, hidden)
+    # Both results have chosen the rows of each table.
+    of_later = {ORIGIN_KEY: later.origin.beside(earlier.origin).to_json()}
+    of_earlier = {ORIGIN_KEY: earlier.origin.beside(later.origin).to_json()}
     return Comparison(
-        gained=gained,
-        lost=lost,
-        changed=new.filter(differs),
-        changed_from=old.filter(differs),
+        gained=gained.replace_schema_metadata(of_later),
+        lost=lost.replace_schema_metadata(of_earlier),
+        changed=new.filter(differs).replace_schema_metadata(of_later),
+        changed_from=old.filter(differs).replace_schema_metadata(of_earlier),
         unchanged=int((~differs).sum()),
-        only_later=only_later,
-        only_earlier=only_earlier,
+        only_later=only_later.replace_schema_metadata(of_later),
+        only_earlier=only_earlier.replace_schema_metadata(of_earlier),
         origin=replace(later.origin, search=later.search | shown),
         earlier_origin=earlier.origin,
     )

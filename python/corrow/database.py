@@ -6,7 +6,7 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
-from corrow import published, removal, request_log, rights, saved, search_file, times
+from corrow import published, removal, request_log, rights, saved, times
 from corrow.atomic import PathLike
 from corrow.config import Config, new_token
 from corrow.connection import Connection, for_log
@@ -74,9 +74,8 @@ def read_search(path: PathLike, db: "Database | None" = None) -> Json:
 
     For a published one it uses `db`, or else $CORROW_CONFIG.
     """
-    if is_url(path):
-        return published.search_in(published.copy_of(db or connect(), path, ["search"]))
-    return search_file.read_search(path)
+    file = published.copy_of(db or connect(), path, ["search"]).path if is_url(path) else path
+    return published.search_in(file)
 
 
 class Database(Connection):

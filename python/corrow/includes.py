@@ -1,4 +1,7 @@
-"""Brings into a search what it names elsewhere: published files, and the definitions that it includes."""
+"""Brings into a search what it names elsewhere: published files, and the definitions that it includes.
+
+Every search passes here, and gets the sources of all its inputs.
+"""
 
 import json
 import os
@@ -7,12 +10,12 @@ from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
-from corrow import published, tables
+from corrow import lineage, published, tables
 from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.errors import InputError
-from corrow.named_files import RECORD, is_url, with_each_file
-from corrow.search_file import read_search
+from corrow.named_files import RECORD, RECORDS, files_in, is_url, with_each_file
+from corrow.origin import listed_in, sources_in, uncited, with_sources
 from corrow.wire import Json, encode
 
 # A text file may be both a good-run list and a table.
@@ -32,7 +35,9 @@ class Resolver:
 
     def __init__(self, db: Connection, event_columns: tables.EventColumns) -> None:
         self._copy_of = cache(partial(published.copy_of, db))
-        self._read = cache(read_search)
+        self._dataset = db.dataset
+        self._read = cache(published.search_in)
+        self._sources_of_file = cache(lineage.sources_of)
         self._event_columns = event_columns
 
     def resolved(self, search: Json) -> Json:
@@ -40,28 +45,39 @@ class Resolver:
         return self._resolved(search, ())
 
     def _resolved(self, search: Json, within: tuple[Path, ...]) -> Json:
-        urls: list[str] = []
+        sources: list[str] = []
+        read_under: dict[str, str] = {}  # For each published name, the key that names it.
         is_sweep = search.get("sweep") is not None
 
-        def local(name: PathLike, key: str) -> PathLike:
-            if not is_url(name) or (is_sweep and "{" in os.fspath(name)):
-                return name
-            copy = self._copy_of(os.fspath(name), _KINDS[key])
-            urls.append(copy.url)
-            return copy.path
+        def take(found: tuple[str, ...], key: str) -> None:
+            # Numbers of the searched dataset are refused in any other.
+            sources.extend(each for each in found if key != "events" or each != self._dataset)
 
+        def local(name: PathLike, key: str) -> PathLike:
+            if is_url(name) and not (is_sweep and "{" in os.fspath(name)):
+                copy = self._copy_of(os.fspath(name), _KINDS[key])
+                read_under[copy.url.partition("@")[0]], name = key, copy.path
+            take(self._sources_of_file(name), key)
+            return name
+
+        for keys in search, *(search["sweep"] if isinstance(search.get("sweep"), list) else ()):
+            if isinstance(keys, Mapping) and not isinstance(keys.get("events"), str | os.PathLike | list):
+                take(lineage.sources_of(keys.get("events")), "events")
         search = with_each_file(search, local)
+        if read_under and (earlier := listed_in(search, RECORD)):
+            # An older version is no longer cited once it is replaced. Nothing shows that all of it is gone.
+            replaced = {name for name, key in read_under.items() if not _has_content(search, key)}
+            older = [url for url in earlier if url.partition("@")[0] in replaced and url not in sources]
+            search[RECORD] = [url for url in earlier if url not in older]
+            sources += map(uncited, older)
         if not is_sweep and (names := search.pop("include", None)) is not None:
             parts = [
                 self._included(name, within)
                 for name in (names if isinstance(names, list | tuple) else [names])
             ]
-            urls += [url for _, part in parts for url in published.record_of(part)]
+            sources += sources_in(*(part for _, part in parts))
             search |= self._joined([*parts, ("the search", search)])
-        # One that is repeated with a newer version no longer has the older.
-        read = {url.partition("@")[0] for url in urls}
-        kept = [url for url in published.record_of(search) if url.partition("@")[0] not in read]
-        return search | {RECORD: [*dict.fromkeys(kept + urls)]} if urls else search
+        return with_sources(search, sources)
 
     def _included(self, name: Any, within: tuple[Path, ...]) -> tuple[str, Json]:
         if not isinstance(name, str | os.PathLike):
@@ -71,9 +87,9 @@ class Resolver:
         own = {
             key: value
             for key, value in self._read(os.fspath(name)).items()
-            if key in (*_SORTS, "include", RECORD)
+            if key in (*_SORTS, "include", *RECORDS)
         }
-        if own.keys() <= {RECORD}:
+        if own.keys() <= {*RECORDS}:
             raise InputError(f"include: {path.name} has no classes, quantities, tables, nears or vetoes")
         return path.name, self._resolved(own, (*within, path))
 
@@ -101,6 +117,16 @@ class Resolver:
         if key == "tables":
             value = tables.prepared({name: value}, self._event_columns)[1]
         return json.loads(encode({key: value}))
+
+
+def _has_content(search: Json, key: str) -> bool:
+    """Whether the search holds anything of this key's sort itself, rather than naming a file."""
+    if key == "include":
+        return any(search.get(sort) for sort in _SORTS)
+    given = search.get(key)
+    if key == "tables" and isinstance(given, Mapping):
+        return any(not files_in({key: {name: table}}) for name, table in given.items())
+    return isinstance(given, list | tuple) and len(files_in({key: given})) < len(given)
 
 
 def _by_name(key: str, given: Any, place: str) -> Mapping[Any, Any]:

@@ -9,6 +9,9 @@ from corrow.atomic import PathLike
 SCHEME = "corrow://"
 # The key in which a search lists the published versions that it was made from.
 RECORD = "published"
+# The key in which it lists all else that it is hidden with: see `corrow.lineage`.
+MADE_FROM = "made_from"
+RECORDS = (RECORD, MADE_FROM)
 Change = Callable[[PathLike, str], Any]
 
 

@@ -1,12 +1,12 @@
 """The search and snapshot that a result came from."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, fields, replace
 
 from corrow.copies import copied
 from corrow.errors import InputError
-from corrow.named_files import RECORD
+from corrow.named_files import MADE_FROM, RECORD, RECORDS, SCHEME, is_url
 from corrow.wire import Json, encode
 
 ORIGIN_KEY = "corrow"
@@ -31,7 +31,7 @@ class Origin:
     earlier: Json | None = None
     # A checksum of the rows' runs and events: see `corrow.seal`.
     numbers: str | None = None
-    # Of a saved comparison: the `snapshots` and `published` versions that its other result came from.
+    # Of a saved comparison: the `snapshots` and other sources that its other result came from.
     compared_with: Json | None = None
 
     @property
@@ -53,15 +53,24 @@ class Origin:
         return tuple(dict.fromkeys([f"{self.dataset}@{self.snapshot}", *friends, *others]))
 
     @property
-    def published(self) -> tuple[str, ...]:
-        """The URLs of all published versions whose content has gone into it."""
-        return versions_in(self.search, self.compared_with or {})
+    def uses(self) -> tuple[str, ...]:
+        """Its sources beside its `snapshots`."""
+        return sources_in(self.search, self.compared_with or {})
+
+    @property
+    def sources(self) -> tuple[str, ...]:
+        """All that it is hidden with."""
+        return (*(name.partition("@")[0] for name in self.snapshots), *self.uses)
+
+    def using(self, sources: Iterable[str]) -> "Origin":
+        """The origin of what has also been made from these."""
+        return replace(self, search=with_sources(self.search, sources))
 
     def beside(self, other: "Origin") -> "Origin":
         """The origin of a table that also has rows of `other`."""
         snapshots = [*dict.fromkeys([*self.snapshots[1:], *other.snapshots])]
-        published = [*dict.fromkeys([*self.published, *other.published])]
-        return replace(self, compared_with={"snapshots": snapshots, RECORD: published})
+        compared_with = with_sources({"snapshots": snapshots, RECORD: []}, [*self.uses, *other.uses])
+        return replace(self, compared_with=compared_with)
 
     def moved(self, snapshots: dict[str, str]) -> "Origin":
         """The same on another cluster, where its `snapshots` have these names."""
@@ -115,15 +124,30 @@ class Origin:
         vars(self).update(_fields_in({"format": 1} | state))
 
 
-def versions_in(*searches: Json) -> tuple[str, ...]:
-    """The URLs of the published versions that these searches, or their sweeps, have read."""
-    parts = [keys for search in searches for keys in _with_its_sweep(search)]
-    return tuple(dict.fromkeys(url for keys in parts for url in keys.get(RECORD) or ()))
+def sources_in(*searches: Json) -> tuple[str, ...]:
+    """Those that these searches, or their sweeps, list."""
+    parts = [keys for search in searches for keys in _with_its_sweep(search) if isinstance(keys, dict)]
+    return tuple(dict.fromkeys(each for keys in parts for key in RECORDS for each in listed_in(keys, key)))
 
 
-def with_versions(search: Json, urls: Sequence[str]) -> Json:
-    """The same search, which has also read these published versions."""
-    return search | {RECORD: [*dict.fromkeys([*(search.get(RECORD) or ()), *urls])]} if urls else search
+def listed_in(search: Json, key: str) -> list[str]:
+    record = search.get(key) or []
+    if not isinstance(record, list) or not all(isinstance(source, str) for source in record):
+        raise InputError(f"`{key}` is Corrow's list of what a search was made from: leave it out")
+    return record
+
+
+def with_sources(search: Json, sources: Iterable[str]) -> Json:
+    """The same search, which has also been made from these."""
+    lists = {key: dict.fromkeys(listed_in(search, key)) for key in RECORDS}
+    for source in sources:
+        lists[RECORD if is_url(source) else MADE_FROM][source] = None
+    return search | {key: [*own] for key, own in lists.items() if own}
+
+
+def uncited(source: str) -> str:
+    """The same source, for `with_sources` not to list under `published`."""
+    return source.removeprefix(SCHEME)
 
 
 def _fields_in(said: Json) -> Json:

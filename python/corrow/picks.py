@@ -6,10 +6,9 @@ from typing import Any
 
 import pyarrow as pa
 
-from corrow import published
 from corrow.connection import Connection
 from corrow.errors import InputError
-from corrow.origin import Picked, with_versions
+from corrow.origin import Picked
 from corrow.wire import Json
 
 _ADVICE = "If the numbers are right, give them as a list of [run, event]"
@@ -31,7 +30,6 @@ def with_numbers(db: Connection, snapshot_id: str, search: Json) -> Json:
     named = distinct(pa.concat_tables(members_of(db, snapshot_id, events)))
     runs, firsts = np.unique(named["run"].to_numpy(), return_index=True)
     numbers = np.split(named["event"].to_numpy(), firsts[1:])
-    search = with_versions(search, published.versions_behind(events))
     return search | {"events": {str(run): own.tolist() for run, own in zip(runs, numbers, strict=False)}}
 
 

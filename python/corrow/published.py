@@ -4,18 +4,17 @@ import os
 import re
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
-from dataclasses import replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from threading import Lock
 from typing import Any, NamedTuple
 
-from corrow import saved
+from corrow import lineage, saved
 from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.errors import InputError
-from corrow.named_files import RECORD, SCHEME, files_in, is_url
-from corrow.origin import Origin, with_versions
+from corrow.named_files import SCHEME, files_in, is_url
+from corrow.origin import Origin, with_sources
 from corrow.search_file import read_search
 from corrow.wire import Json
 
@@ -35,7 +34,6 @@ _ADDRESS_BYTES = 32
 
 _lock = Lock()
 _folders: dict[str, TemporaryDirectory[str]] = {}  # By the id of the version that each holds.
-_urls: dict[Path, str] = {}  # Of each copy of a result.
 
 
 class Copy(NamedTuple):
@@ -80,20 +78,12 @@ def brief_copy_of(db: Connection, url: PathLike, kinds: Collection[str] = SUFFIX
         try:
             yield copy
         finally:
-            _urls.pop(copy.path, None)
+            lineage.cited.pop(copy.path, None)
 
 
 def read_origin(path: PathLike) -> Origin:
     """That of a saved result. If the file is a copy of a published version, the origin lists that version."""
-    origin, url = saved.read_origin(path), _urls.get(Path(path))
-    return replace(origin, search=with_versions(origin.search, [url])) if url else origin
-
-
-def versions_behind(events: Any) -> tuple[str, ...]:
-    """The URLs of the published versions whose content has gone into a table or file."""
-    origin = saved.origin_of(events)
-    own = _urls.get(Path(events)) if isinstance(events, str | os.PathLike) else None
-    return (*(origin.published if origin else ()), *([own] if own else ()))
+    return saved.read_origin(path).using(lineage.sources_beside(path))
 
 
 def remove_copies() -> None:
@@ -109,16 +99,9 @@ def local_events(db: Connection, events: Any) -> Any:
     return copy_of(db, events, EVENTS).path if is_url(events) else events
 
 
-def search_in(copy: Copy) -> Json:
-    search = read_search(copy.path)
-    return search | {RECORD: [copy.url, *record_of(search)]}
-
-
-def record_of(search: Json) -> list[str]:
-    record = search.get(RECORD) or []
-    if not isinstance(record, list) or not all(isinstance(url, str) for url in record):
-        raise InputError(f"`{RECORD}` is Corrow's list of the versions that a search has read: leave it out")
-    return record
+def search_in(path: PathLike) -> Json:
+    """That of a search file, with the file's own sources likewise."""
+    return with_sources(read_search(path), lineage.sources_beside(path))
 
 
 def refuse_local_files(search: Json, place: PathLike) -> None:
@@ -164,5 +147,5 @@ def _download(db: Connection, found: Json, folder: Path) -> Copy:
         refuse_local_files(read_search(copy.path), copy.url)
     elif copy.kind == "result":
         refuse_local_files(saved.read_origin(copy.path).search, copy.url)
-        _urls[copy.path] = copy.url
+    lineage.cited[copy.path] = copy.url
     return copy

@@ -9,12 +9,12 @@ from typing import Any, NamedTuple
 
 import pyarrow as pa
 
-from corrow import good_runs, loading, published, quality, saved, sweeps, table_files, tables
+from corrow import good_runs, lineage, loading, published, quality, saved, sweeps, table_files, tables
 from corrow.connection import Connection, for_log
 from corrow.errors import InputError
 from corrow.includes import Resolver
 from corrow.named_files import SCHEME, files_in, is_url
-from corrow.origin import Origin, versions_in
+from corrow.origin import Origin, sources_in, uncited
 from corrow.pairs import Pairs
 from corrow.query import event_columns
 from corrow.search_file import read_search
@@ -33,7 +33,7 @@ class Content(NamedTuple):
     suffix: str
     data: bytes
     holds: tuple[str, ...] = ()
-    uses: tuple[str, ...] = ()  # The URLs of published versions that it is hidden with.
+    uses: tuple[str, ...] = ()  # The other sources that it is hidden with: see `corrow.lineage`.
 
 
 def publish(db: Connection, name: str, what: Any, message: str | None) -> str:
@@ -48,7 +48,7 @@ def upload(db: Connection, own: str, content: Content, more_keys: Json) -> str:
     request: Json = {"op": "publish", "dataset": own, "kind": content.kind, "suffix": content.suffix}
     request |= {"holds": content.holds, **more_keys}
     if content.uses:
-        request["uses"] = [url.removeprefix(SCHEME) for url in content.uses]
+        request["uses"] = [*dict.fromkeys(map(uncited, content.uses))]
     starts = range(0, len(content.data), _PIECE_BYTES)
 
     def pieces() -> Iterator[pa.RecordBatch]:
@@ -76,15 +76,20 @@ def _content_of(db: Connection, what: Any) -> Content:
     path = Path(what)
     if not path.is_file():
         raise InputError(f"there is no file {path}")
+    content = _of_file(db, path)
+    return content._replace(uses=(*content.uses, *lineage.sources_beside(path)))
+
+
+def _of_file(db: Connection, path: Path) -> Content:
     if saved.names_its_origin(path):
         return _of_saved(db, path)
     kind, suffix = _kind_of(path)
     if kind != "search":
         return Content(kind, suffix, path.read_bytes())
     if not files_in(search := read_search(path)):
-        return Content(kind, suffix, path.read_bytes(), uses=versions_in(search))
+        return Content(kind, suffix, path.read_bytes(), uses=sources_in(search))
     whole = _self_contained(db, search, path)
-    return Content(kind, ".json", encode(whole), uses=versions_in(whole))
+    return Content(kind, ".json", encode(whole), uses=sources_in(whole))
 
 
 def _of_pairs(pairs: Pairs) -> Content:
@@ -107,7 +112,7 @@ def _of_saved(db: Connection, path: Path) -> Content:
 
 def _of_result(path: Path, origin: Origin) -> Content:
     published.refuse_local_files(origin.search, "the result")
-    return Content("result", path.suffix.lower(), path.read_bytes(), origin.snapshots, origin.published)
+    return Content("result", path.suffix.lower(), path.read_bytes(), origin.snapshots, origin.uses)
 
 
 def _kind_of(path: Path) -> tuple[str, str]:

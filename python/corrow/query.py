@@ -11,7 +11,7 @@ from corrow import friends, memory, parts, quality, tables
 from corrow.connection import Connection
 from corrow.copies import copied
 from corrow.errors import InputError
-from corrow.named_files import RECORD
+from corrow.named_files import RECORDS
 from corrow.progress import SearchProgress
 from corrow.streams import Position, Steps
 from corrow.wire import Json
@@ -128,7 +128,7 @@ def event_columns(db: Connection, snapshot: str, friends: object) -> list[str]:
 
 
 def _for_cluster(search: Json) -> Json:
-    return {key: value for key, value in search.items() if key != RECORD}
+    return {key: value for key, value in search.items() if key not in RECORDS}
 
 
 def _nothing_in_scope(report: Json) -> bool:

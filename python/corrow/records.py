@@ -38,7 +38,9 @@ def named_in(
 def fetch_records(db: Connection, origin: Origin, members: Members, around: object) -> Stream:
     events = _events(db, origin, members, around)
     return Stream.of_rows(
-        lambda first: _labelled(events[first:], fetch.fetch_batches(db, events["address"][first:])), SCHEMA
+        lambda first: _labelled(events[first:], fetch.fetch_batches(db, events["address"][first:])),
+        SCHEMA,
+        origin,
     )
 
 
@@ -63,7 +65,7 @@ def fetch_with_rows(
             yield from pa.table([*rows.slice(done, whole).columns, *records], schema=schema).to_batches()
             done, waiting = done + whole, waiting[whole * count :]
 
-    return Stream.of_rows(batches, schema)
+    return Stream.of_rows(batches, schema, origin)
 
 
 def save_records(db: Connection, origin: Origin, members: Members, around: object, path: PathLike) -> int:

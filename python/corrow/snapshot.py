@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
-from corrow import display, friends, histograms, picks, published, summaries, sweeps
+from corrow import display, friends, histograms, lineage, picks, published, summaries, sweeps
 from corrow.atomic import PathLike
 from corrow.changes import revision_of
 from corrow.columns import described
@@ -17,7 +17,7 @@ from corrow.errors import InputError
 from corrow.good_runs import GoodRunLists, narrowed
 from corrow.includes import Resolver
 from corrow.marks import Given, Mark
-from corrow.origin import Origin, with_versions
+from corrow.origin import Origin
 from corrow.pairs import Pairs
 from corrow.query import Query, event_columns
 from corrow.saved import no_rows, save_result, save_table
@@ -154,7 +154,8 @@ class Snapshot:
     def stream(self, /, **search: Any) -> Stream:
         """The same rows in batches, however many. Leaving the loop cancels the search."""
         query = self._query(search)
-        return Stream(partial(query.steps, limited=search.get("max_rows") is not None), query.find_schema)
+        steps = partial(query.steps, limited=search.get("max_rows") is not None)
+        return Stream(steps, query.find_schema, self._origin(query))
 
     def save(self, path: PathLike, /, output: str = "rows", **search: Any) -> int:
         """Streams the result into a .parquet, .arrow, .root or .csv file, and returns the number of rows.
@@ -167,11 +168,7 @@ class Snapshot:
             table = self.sweep_table(search, output)
             whole = sweeps.with_content(search, lambda some: self._query(some).search)
             kept, options = summaries.split_options(whole, output)
-            save_table(
-                path,
-                table,
-                Origin(self.db.dataset, self.id, kept, self.watermark, None, output, options or None),
-            )
+            save_table(path, table, replace(self._made(kept), output=output, options=options or None))
             return len(table)
         if output != "rows":
             query, table = self._summary(search, output)
@@ -349,9 +346,9 @@ class Snapshot:
         query.search = self._good_runs.kept(search, query.search)
         return query
 
-    def origin_of(self, search: Json, output: str) -> Origin:
-        """What a saved table of this output records."""
-        return replace(self._origin(self._query(search)), output=output)
+    def origin_of(self, search: Json, output: str, events: Any = None) -> Origin:
+        """What a saved table of this output records. `events` are those that it was asked for."""
+        return replace(self._made(self._query(search).search, events), output=output)
 
     def _result(self, query: Query, hints: bool) -> Result:
         batches = list(query.batches(limited=True, hints=hints))
@@ -385,11 +382,15 @@ class Snapshot:
         table = events.table if isinstance(events, Pairs) else published.local_events(self.db, events)
         members = named_in(self.db, self.id, table, part, trust_numbers)
         steps = ["table", *([f"part {part[0]}/{part[1]}"] if part else [])]
-        search = with_versions({}, published.versions_behind(table))
-        return Origin(self.db.dataset, self.id, search, self.watermark, None, steps=steps), members
+        return replace(self._made({}, table), steps=steps), members
 
     def _origin(self, query: Query) -> Origin:
-        return Origin(self.db.dataset, self.id, query.search, self.watermark, query.report.get("final_until"))
+        return replace(self._made(query.search), final_until=query.report.get("final_until"))
+
+    def _made(self, search: Json, events: Any = None) -> Origin:
+        """Where every origin begins. `search` is resolved, and `events` is the output's other input."""
+        others = (each for each in lineage.sources_of(events) if each != self.db.dataset)
+        return Origin(self.db.dataset, self.id, search, self.watermark, None).using(others)
 
 
 def _extents(db: Connection, snapshot_id: str) -> list[Json]:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from corrow import interrupts, workers
+from corrow.origin import Origin
 
 Batches = Generator[pa.RecordBatch, None, None]
 
@@ -30,15 +31,23 @@ class Stream(Iterator[pa.RecordBatch]):
     Its answer never changes, so each library that scans it gets all rows, however often it does so.
     """
 
-    def __init__(self, read_from: Callable[[Position], Steps], schema: Callable[[], pa.Schema]) -> None:
+    def __init__(
+        self,
+        read_from: Callable[[Position], Steps],
+        schema: Callable[[], pa.Schema],
+        origin: Origin | None = None,
+    ) -> None:
+        self.origin = origin
         self._read_from, self._schema = read_from, schema
         self._position: Position | None = Position()  # None once it has ended.
         self._steps: Steps | None = None  # Only if they go on from the position.
         self._lock = threading.Lock()
 
     @staticmethod
-    def of_rows(from_row: Callable[[int], Batches], schema: pa.Schema) -> "Stream":
-        return Stream(partial(_counted, from_row), lambda: schema)
+    def of_rows(
+        from_row: Callable[[int], Batches], schema: pa.Schema, origin: Origin | None = None
+    ) -> "Stream":
+        return Stream(partial(_counted, from_row), lambda: schema, origin)
 
     def __next__(self) -> pa.RecordBatch:
         with self._lock:

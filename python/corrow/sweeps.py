@@ -15,7 +15,7 @@ from corrow import histograms, summaries
 from corrow.copies import copied
 from corrow.digits import float_loses
 from corrow.errors import InputError
-from corrow.origin import Picked
+from corrow.origin import Picked, sources_in, with_sources
 from corrow.placeholders import filled
 from corrow.query import Query
 from corrow.times import numpy_kind
@@ -175,7 +175,7 @@ def with_content(search: Json, read: Callable[[Json], Json]) -> Json:
         if not _has_names({key: rest[key] for key in read_keys if key in rest}, dict.fromkeys(sweep, "")):
             return read(rest) | {"sweep": {name: _as_run(name, values) for name, values in sweep.items()}}
         sweep = [filled(rest, dict(zip(sweep, point, strict=True))) for point in _points(sweep)]
-    shared, changes = _factored([read(rest | own) for own in sweep])
+    shared, changes = _factored([read(with_sources(rest | own, sources_in(rest))) for own in sweep])
     return shared | {"sweep": changes}
 
 

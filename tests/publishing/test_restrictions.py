@@ -178,7 +178,6 @@ def test_what_is_made_from_a_hidden_result_is_hidden(cluster, db, user, made, tm
             bob.published(name)
 
 
-@pytest.mark.xfail(strict=True, reason="a search keeps only the numbers of its `events`, not their datasets")
 def test_events_that_a_hidden_friend_chose_are_hidden(db, user, made):
     chosen = made.snapshot.search(prompt="psd > 0", friends=[made.friend.dataset])
     name = db.publish(f"{db.dataset}.chosen", made.snapshot.search(events=chosen))

@@ -48,6 +48,7 @@ def unpublish(options: Options) -> None:
 
 
 def _save_copy(options: Options) -> None:
+    from corrow.lineage import note_sources
     from corrow.published import brief_copy_of
 
     with brief_copy_of(connect(options), options.pattern) as copy:
@@ -55,4 +56,5 @@ def _save_copy(options: Options) -> None:
             raise InputError(f"{copy.url} is a {copy.path.suffix} file, so give -o a name that ends in that")
         with replacing(options.output) as draft:
             shutil.copyfile(copy.path, draft)
+            note_sources(options.output, [copy.url])
     print(f"{copy.url} is in {options.output}", file=sys.stderr)

@@ -5,7 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from corrow.atomic import write_text
+from corrow.atomic import replacing
 from corrow.cli.commands import Commands, Options, comma_list, connect, instant, local_file
 from corrow.errors import InputError
 
@@ -41,7 +41,7 @@ def register(commands: Commands) -> None:
 
 def scan(options: Options) -> None:
     """Write each gap in the events that is over a limit into a quality file, as [[undecided]]."""
-    from corrow import quality
+    from corrow import lineage, quality
 
     options.quality = options.quality and local_file(options, options.quality, "quality")
     old = quality.prepared(options.quality)[0] if options.quality else {}
@@ -64,7 +64,9 @@ def scan(options: Options) -> None:
     text = _text(made, {name: found}, options)
     if is_in_place and _comments(Path(options.output).read_text("utf-8-sig")) - _comments(text):
         raise InputError(f"this would rewrite {options.output} without its comments: give -o another name")
-    write_text(options.output, text)
+    with replacing(options.output) as draft:
+        draft.write_text(text, encoding="utf-8")
+        lineage.note_sources(options.output, [snapshot.db.dataset, *lineage.sources_of(options.quality)])
     print(f"new silences in {options.output}, as [[{name}]]: {len(found):,}", file=sys.stderr)
     if name == "undecided" and made[name]:
         print("rename each [[undecided]] to [[off]], or to [[quiet]] if it was live", file=sys.stderr)

@@ -240,18 +240,19 @@ def _compare_results(options: Options) -> None:
 def why(options: Options) -> None:
     """Show what drops each of some events from a search."""
     from corrow.display import text_table
-    from corrow.saved import save_table
+    from corrow.saved import file_of, save_table
 
     events = _events_or_file(options.events)
-    if isinstance(events, str) and not (is_url(events) or _file_of(events).is_file()):
+    if isinstance(events, str) and not (is_url(events) or file_of(events).is_file()):
         raise InputError(_HOW_TO_NAME_EVENTS)
     for file in (options.file, options.events[0]) if options.output else ():
         _refuse_to_overwrite(file, options.output)
     arguments, own_snapshot = _read_search(options)
     snapshot = connect(options).snapshot(own_snapshot if options.snapshot is None else options.snapshot)
+    events = local_file(options, events, "result", "table") if isinstance(events, str) else events
     table = snapshot.why(events, **arguments)
     if options.output:
-        return save_table(options.output, table, snapshot.origin_of(arguments, "why"))
+        return save_table(options.output, table, snapshot.origin_of(arguments, "why", events))
     rows = [["" if cell is None else cell for cell in row.values()] for row in table.to_pylist()]
     print(text_table(table.column_names, rows))
 
@@ -525,14 +526,12 @@ def _read_search(
     options: Options, summary: str | None = None, for_summary: Mapping[str, Any] = {}
 ) -> tuple[dict[str, Any], str | None]:
     """The search's arguments, and a saved result's snapshot. Its dataset becomes the default."""
-    from corrow.published import copy_of, read_origin, search_in
+    from corrow.published import read_origin, search_in
     from corrow.saved import is_saved_result
-    from corrow.search_file import read_search
     from corrow.summaries import options_for
 
-    copy = copy_of(connect(options), options.file, ["search", "result"]) if is_url(options.file) else None
-    if not is_saved_result(file := copy.path if copy else options.file):
-        return _with_options(search_in(copy) if copy else read_search(file), options, for_summary), None
+    if not is_saved_result(file := local_file(options, options.file, "search", "result")):
+        return _with_options(search_in(file), options, for_summary), None
     origin = read_origin(file)
     options.dataset = options.dataset or origin.dataset
     if origin.steps and origin.steps[0] == "table":
@@ -654,12 +653,10 @@ def _can_be_made_again(options: Options) -> bool:
         return False
 
 
-def _file_of(source: str) -> Path:
-    return Path(source if Path(source).exists() else source.rpartition(":")[0])  # As in FILE:TREE.
-
-
 def _is_same_file(source: str, output: str) -> bool:
-    return _file_of(source).resolve() == Path(output).resolve()
+    from corrow.saved import file_of
+
+    return file_of(source).resolve() == Path(output).resolve()
 
 
 def _refuse_to_overwrite(source: str, output: str) -> None:

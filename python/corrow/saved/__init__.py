@@ -98,10 +98,15 @@ def read_origin(path: PathLike) -> Origin:
         raise InputError(f"{path}: the search and snapshot that it names are damaged") from None
 
 
+def file_of(name: PathLike) -> Path:
+    """Without the TREE of FILE:TREE."""
+    return Path(name if os.path.exists(name) else os.fspath(name).rpartition(":")[0])
+
+
 def origin_of(rows: Any) -> Origin | None:
     """If they are a file or an Arrow table that names one."""
     if isinstance(rows, str | os.PathLike):
-        path = Path(rows if Path(rows).is_file() else os.fspath(rows).rpartition(":")[0])  # FILE:TREE
+        path = file_of(rows)
         return read_origin(path) if path.is_file() and names_its_origin(path) else None
     is_arrow = isinstance(rows, pa.Table | pa.RecordBatch)
     text = (rows.schema.metadata or {}).get(ORIGIN_KEY.encode()) if is_arrow else None
