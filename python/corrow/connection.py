@@ -16,7 +16,7 @@ from corrow.wire import Call, Json, encode
 # A second node may race the first at these. Not so `add_user`, whose loser could undo a later removal.
 _HARMLESS_IF_LATE = ("open_run", "close_run", "revert", "tag", "abandon")
 # These say when they were ordered, so that a late try can't overrule the opposite order.
-_UNDOABLE = ("drain", "hold", "remove_node", "write_off", "restrict", "set_user")
+_UNDOABLE = ("drain", "hold", "remove_node", "write_off", "restrict", "add_user", "set_user")
 # These overrule whatever they find, but only while their caller waits. So each try says when it was made.
 _OVERRULING = ("open_run", "revert")
 _MOST_MESSAGE_BYTES = 1000  # The cluster's limit, which a call of several steps would meet too late.

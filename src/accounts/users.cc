@@ -39,6 +39,15 @@ std::string removal_key(const proto::User& user) {
   return std::format("{}{}/{}/{}", kRemovals, user.name(), user.role(), user.token_sha256());
 }
 
+bool was_removed_after(const CatalogView& view, const std::string& name, Kv::Revision revision) {
+  const std::string prefix = std::format("{}{}/", kRemovals, name);
+  for (const auto& record : view.from(prefix)) {
+    if (!record->key().starts_with(prefix)) break;
+    if (record->changed() > revision) return true;
+  }
+  return false;
+}
+
 // Tells a user from a later one of the same name, and gives away nothing of the token.
 std::string account_of(const proto::User& user) { return sha256(removal_key(user)).substr(0, 32); }
 
@@ -136,9 +145,7 @@ std::vector<std::string> names_of(const CatalogView& view, const std::set<std::s
 }
 
 bool was_ever_removed(const CatalogView& view, const std::string& name) {
-  const std::string prefix = std::format("{}{}/", kRemovals, name);
-  const auto next = view.from(prefix);
-  return !next.empty() && next.front()->key().starts_with(prefix);
+  return was_removed_after(view, name, 0);
 }
 
 std::vector<std::string> removals_in(const CatalogView& view) {
@@ -217,6 +224,10 @@ void Users::add(const Json& request) {
       fail(Fault::kConflict, "the token is in use");
     if (transaction.get<proto::User>(removal_key(user)))
       fail(Fault::kConflict, "user '{}' was removed with this token; add them with a new one", name);
+    const Kv::Revision ordered = request.value("revision", INT64_MAX);
+    if (last_change_of_rights(transaction) > ordered &&
+        was_removed_after(transaction.unguarded(), name, ordered))
+      fail(Fault::kConflict, "user '{}' has just been removed; add them again if this is to stand", name);
     transaction.put("user/" + name, user);
     transaction.put("token/" + user.token_sha256(), user);
   });

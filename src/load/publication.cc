@@ -23,6 +23,9 @@
 namespace corrow::dataset {
 namespace {
 
+// Each write that finds a run as it should be rewrites this record, since the log has no trace of that write.
+std::string last_confirmation_key(const std::string& dataset) { return key::receipt(dataset, 0); }
+
 template <class Range, class Span, class Number>
 void check_disjoint(const Range& runs, Span span, Number number) {
   for (const auto& [earlier, later] : runs | std::views::pairwise) {
@@ -402,6 +405,8 @@ void Publication::publish_alone(Staging& staging, const AgreedTime& time) {
     }
     sign_change(transaction, request_.dataset, *table, request_.author);
     put_receipt(transaction, request_.receipt, staging.write());
+    if (request_.reprocess && decided.changes.size() < candidates_.size())
+      put_receipt(transaction, last_confirmation_key(request_.dataset), staging.write());
   });
   const auto receipt = context_.catalog.view().get<pb::Receipt>(request_.receipt);
   if (receipt && receipt->write() != staging.write()) check_same_upload();
@@ -458,7 +463,11 @@ Json revert(Context& context, const pb::Author& author, const Json& request) {
     if (wanted == history.end()) fail(Fault::kInput, "version {} of run {} has expired", version, run);
     const std::vector changes{*wanted};
     put_receipt(transaction, receipt_key, changes[0].write());
-    if (version == saved->version) return;
+    const std::string confirmation = last_confirmation_key(dataset);
+    if (version == saved->version) return put_receipt(transaction, confirmation, changes[0].write());
+    if (transaction.get<pb::Receipt>(confirmation) &&
+        transaction.unguarded().find(confirmation)->changed() > ordered)
+      fail(Fault::kRetry, "run {} may have been confirmed since this 'revision'; ask for a fresh one", run);
     check_placement(transaction, *table, changes);
     check_reverted_types(transaction.unguarded(), *table, {wanted->write(), run});
     put_change(transaction, dataset, *table, time, changes);

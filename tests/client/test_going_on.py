@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from corrow import fetch, parts
+from corrow.wire import Call, encode
 
 from tests.client.samples import MS, SEARCH, T0, events
 
@@ -351,3 +352,38 @@ def test_a_failed_batch_may_come_again_in_part(db, rest):
         for number in 1, *rest:
             run.append(*second(number))
     assert sum(end - start for start, end in db.runs()[0]["recorded"]) == (2 + len(rest)) * 1000 * MS
+
+
+def late(db, name, **request):
+    """Makes a try now, and gives the function by which it arrives."""
+    body = encode({"dataset": db.dataset, **db.read("revision", of_dataset=True), **request})
+    return lambda: Call(db.gateways.responsive()).action(name, body)
+
+
+@pytest.mark.parametrize("later", ["revert", "reprocess"])
+def test_a_delayed_revert_does_not_overrule_a_later_write_that_changed_nothing(db, later):
+    def version(fit):
+        return {"run": [1], "event": [0], "time": second(0)[0]["time"][:1], "fit": [fit]}
+
+    db.load(version(1))
+    db.reprocess(version(2))
+    arrive = late(db, "revert", run=1, version=1, request="a")
+    assert (db.revert(1, 2) if later == "revert" else db.reprocess(version(2))).runs == {1: 2}
+    with pytest.raises(corrow.RetryableError, match="fresh"):
+        arrive()
+    assert db.snapshot().runs == {1: 2}
+    assert db.revert(1, 1).runs == {1: 1}
+
+
+def test_a_delayed_add_user_does_not_bring_back_a_removed_name(db, monkeypatch):
+    name, tries = db.dataset, []
+    with monkeypatch.context() as patch:
+        patch.setattr(db.gateways, "write", lambda action, request, _: tries.append(request))
+        db.add_user(name, "admin")
+    db.add_user(name)
+    db.remove_user(name)
+    with pytest.raises(corrow.ConflictError, match="just been removed"):
+        db.gateways.write("add_user", tries[0], 60)
+    assert name not in db.read("users")["users"]
+    db.add_user(name)
+    db.remove_user(name)
