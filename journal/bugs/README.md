@@ -69,7 +69,7 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 [scores-of-an-old-numbering](scores-of-an-old-numbering.md), [skipped-times-refuse-scores](skipped-times-refuse-scores.md), [rank-taken-for-a-swap](rank-taken-for-a-swap.md),
 [expiry-revives-unchecked-link](expiry-revives-unchecked-link.md), [pointer-with-and-without-digest](pointer-with-and-without-digest.md), [vouch-through-an-old-node](vouch-through-an-old-node.md), [vouch-joins-earlier-versions](vouch-joins-earlier-versions.md), [record-of-an-old-numbering](record-of-an-old-numbering.md),
-[own-crc-in-a-reprocessing](own-crc-in-a-reprocessing.md), [restore-forgets-numberings](restore-forgets-numberings.md), [key-from-the-rows-order](key-from-the-rows-order.md),
+[own-crc-in-a-reprocessing](own-crc-in-a-reprocessing.md), [restore-forgets-numberings](restore-forgets-numberings.md), [key-from-the-rows-order](key-from-the-rows-order.md), [returning-event-loses-record](returning-event-loses-record.md), [own-crc-behind-a-header](own-crc-behind-a-header.md),
 [times-after-two-steps](times-after-two-steps.md), [reused-number-and-lost-index](reused-number-and-lost-index.md), [vouch-exit-status](vouch-exit-status.md)
 
 ### Searches
@@ -122,7 +122,7 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Rights
 
-[published-comparison-holds-one-side](published-comparison-holds-one-side.md), [made-from-a-restricted-result](made-from-a-restricted-result.md), [published-sweep-reads-local-file](published-sweep-reads-local-file.md), [commit-under-old-rights](commit-under-old-rights.md), [unpublished-content-stays](unpublished-content-stays.md), [rights-without-memo](rights-without-memo.md), [new-account-sees-old-requests](new-account-sees-old-requests.md), [removed-node-stays-connected](removed-node-stays-connected.md)
+[published-comparison-holds-one-side](published-comparison-holds-one-side.md), [made-from-a-restricted-result](made-from-a-restricted-result.md), [outputs-forgot-their-sources](outputs-forgot-their-sources.md), [delayed-revert-and-add-user](delayed-revert-and-add-user.md), [published-sweep-reads-local-file](published-sweep-reads-local-file.md), [commit-under-old-rights](commit-under-old-rights.md), [unpublished-content-stays](unpublished-content-stays.md), [rights-without-memo](rights-without-memo.md), [new-account-sees-old-requests](new-account-sees-old-requests.md), [removed-node-stays-connected](removed-node-stays-connected.md)
 
 ### The second site
 

@@ -26,7 +26,7 @@ Refusing `vouch` until `finalise` was tried, since nodes of 0.9.0 don't read fin
 0.9.0's links between versions with their own records are checked once more when they are needed, or before an expiry. The nearest linked version stands in for a freed one. If 0.9.0 has freed all on one side, the link is believed: nothing is left to compare.
 
 A pointer gets a digest whenever the load reads its record, for the same reason. Pointers with and without one are the same record, so loading a run again stays harmless, and adding digests keeps its friends.
-With `raw_crc32` given, the load reads only if the column shows itself blind: it has that constant, or one value three times in a batch. A CRC-32 that covers just a varying header can't be told from a good one without the bytes, which that column is there to spare.
+With `raw_crc32` given, the load reads only if the column shows itself blind: it has that constant, or one value three times in a batch. A CRC-32 that covers just a varying header can't be told from a good one without the bytes, which that column is there to spare. So the load also [looks at two records of each folder](../bugs/own-crc-behind-a-header.md).
 
 ## What no rule can show
 

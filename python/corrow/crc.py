@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 _CARRIED = np.dtype([("crc", "<u4"), ("past", "<i8")])
+OF_OWN_CRC = 0x2144DF1C  # The CRC-32 of any bytes that end in their own.
 _BYTES = np.arange(4)
 _BLOCK = 16384  # Fits the processor's cache.
 
@@ -40,6 +41,23 @@ def matches(data: memoryview, entries: NDArray[np.void]) -> bool:
         a, b, c, d = crc.to_bytes(4, "little")
         crc = table(digit, 0, a) ^ table(digit, 1, b) ^ table(digit, 2, c) ^ table(digit, 3, d)
     return crc == int(np.bitwise_xor.reduce(entries["crc"]))
+
+
+def sealed_stretches(record: bytes) -> set[tuple[int, int]]:
+    """Those that end in their own CRC-32, each as the numbers of bytes before and after it.
+
+    The whole record's CRC-32 is blind to their content. Padding of zeros or of ones is not counted.
+    """
+    ones = np.ones(len(record), np.uint32)
+    of_byte = np.array([zlib.crc32(bytes([value])) for value in range(256)], np.uint32)
+    so_far = np.bitwise_xor.accumulate(carried(of_byte[np.frombuffer(record, np.uint8)], ones)["crc"])
+    if_sealed = so_far ^ carried(ones * OF_OWN_CRC, ones)["crc"]
+    _, starts, lasts = np.intersect1d(np.insert(so_far, 0, 0), if_sealed, return_indices=True)
+    return {
+        (start, len(record) - end)
+        for start, end in zip(starts.tolist(), (lasts + 1).tolist(), strict=True)
+        if start < end - 4 and record[end - 4 : end] not in (bytes(4), b"\xff" * 4)
+    }
 
 
 def _digits(number: int) -> int:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from corrow import pointers, workers
+from corrow import crc, pointers, workers
 from corrow.errors import Error, InputError, RetryableError
 from corrow.raw_roots import Range, Roots
 
@@ -71,6 +71,30 @@ def with_checksums(roots: Roots, columns: pa.RecordBatch) -> Iterator[pa.RecordB
             )
     except RetryableError as error:
         raise InputError(str(error)) from None
+
+
+def hold_own_checksums(roots: Roots, columns: pa.RecordBatch) -> bool:
+    """Whether the records of some folder hold their own CRC-32, as its first two show by the same place.
+
+    Each folder is looked at once. A root that fails is believed from then on, since a load with `raw_crc32`
+    does not depend on the files.
+    """
+    import pyarrow.compute as pc
+
+    columns = columns.filter(pc.greater(columns["raw_length"], 4))
+    folders = pc.replace_substring_regex(columns["raw_file"], "/[^/]*$", "")
+    for folder in (named := folders.unique().drop_null().to_pylist()):
+        root = folder.partition("/")[0]
+        if folder in roots.is_sealed or root in roots.unread or root not in roots.places:
+            continue
+        first_two = columns.filter(pc.equal(folders, folder))[:2]
+        try:
+            read = _Reading(roots, roots.timeout / 4).of([first_two])
+            found = [crc.sealed_stretches(record) for records in read for record in records.to_pylist()]
+            roots.is_sealed[folder] = bool(set.intersection(*found))
+        except (InputError, RetryableError):
+            roots.unread.add(root)
+    return any(map(roots.is_sealed.get, named))
 
 
 class _Reading:

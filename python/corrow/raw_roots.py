@@ -34,6 +34,8 @@ class Roots:
     def __init__(self, places: Mapping[str, str], timeout: float) -> None:
         self.places = places
         self.timeout = timeout
+        self.is_sealed: dict[str, bool] = {}  # By folder, for `raw_files.hold_own_checksums`.
+        self.unread: set[str] = set()  # The roots that this function could not read.
         self._opened: dict[str, tuple[Any, str]] = {}
         self._lock = threading.Lock()
 

@@ -60,9 +60,10 @@ struct Inheritance::Found {
     uint32_t version = 0;         // In which it was found.
     uint64_t print = 0;           // Of its saved record, if it has brought that one.
     bool has_other_record = false;
-    bool revives_record = false;  // It takes one from a version before the current one.
-    bool lacks_record = false;    // Which the current version has under its number.
-    bool is_doubted = false;      // A later version may have had it, without a record.
+    bool revives_record = false;     // It takes one from a version before the current one.
+    bool lacks_record = false;       // Which the current version has under its number.
+    bool is_doubted = false;         // A later version may have had it, without a record.
+    Nanos unmatched = kNoWatermark;  // When its number had a record in a forebear, if it is not found there.
 
     bool is_found() const { return stored != kNoWatermark; }
   };
@@ -73,6 +74,8 @@ struct Inheritance::Found {
       all.stirs_times |= time != now;
       if (!row.is_found()) {
         ++all.unknown_events;
+        if (row.unmatched != kNoWatermark && all.unmatched_records++ == 0)
+          all.first_unmatched = {.event = number, .stored = row.unmatched, .claimed = time};
         const Nanos place = std::min(time, INT64_MAX - 1);
         all.unknown = {std::min(all.unknown.start, place), std::max(all.unknown.end, place + 1)};
         continue;
@@ -153,6 +156,11 @@ void Inheritance::look_in(size_t index, Table& events, EventNumbers& numbers, Fo
   const bool needs_match = version.role == Ancestor::Role::kOfOtherNumbering ||
                            (version.proof && stated_.from == Inherited::From::kColumn);
   numbers.take_each(reader_, version.segments, events.rows, [&](const Table& old, SameEvents same) {
+    if (version.is_forebear && version.role == Ancestor::Role::kOfOtherNumbering) {
+      for (const auto [row, at] : std::views::zip(same.rows, same.stored_rows))
+        if (old.columns.back().values<Address>()[at].volume != 0)
+          found.rows[row].unmatched = times_of(old)[at];
+    }
     if (needs_match) same = with_same_time_and_key(events, found, old, same);
     for (const auto [row, at] : std::views::zip(same.rows, same.stored_rows)) {
       const Address& saved = old.columns.back().values<Address>()[at];

@@ -37,6 +37,10 @@ struct Inherited {
   // The same for events that would get the record of one that the run has dropped.
   std::optional<Mismatch> dropped_mismatch;
   std::optional<Tie> dropped_tie;
+  // Events that get no record, though their numbers had one in a forebear of another numbering; and the
+  // first.
+  uint64_t unmatched_records = 0;
+  Mismatch first_unmatched;
   // Most of the values of this column that have changed are those of another event of the same time.
   std::optional<std::pair<std::string, Trades>> traded;
   bool has_other_record = false;  // Some event has brought another record than its number had.

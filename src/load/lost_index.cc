@@ -152,10 +152,15 @@ std::vector<Ancestor> ancestors_of(Context& context, Staging& scratch,
       versions, [&](VersionId id) { return version_of(context.catalog.view(), id)->raw_digest() != 0; });
   std::vector<Ancestor> ancestors;
   if (!any_record) return ancestors;
+  std::set<uint64_t> forebears;
+  for (VersionId id = versions[0];
+       const auto heir = context.catalog.view().read<pb::Version>(key::version(id));)
+    if (id.write = heir->inherits_from(); !forebears.insert(id.write).second) break;
   using enum Ancestor::Role;
   for (const VersionId id : versions) {
     for (Ancestor& each : ancestors_for(context, scratch, id, history)) {
       each.role = id == versions[0] ? kCurrent : alike.contains(id.write) ? kEarlier : kOfOtherNumbering;
+      each.is_forebear = forebears.contains(id.write);
       ancestors.push_back(std::move(each));
     }
   }

@@ -21,6 +21,7 @@ struct Ancestor {
   // upload whose records come to this digest, which is the version's.
   std::optional<uint64_t> proof;
   Role role = Role::kCurrent;
+  bool is_forebear = false;  // The current version descends from it by reprocessings without `raw`.
 
   bool may_have_lost(uint64_t event) const;
 };

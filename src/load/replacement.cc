@@ -149,7 +149,18 @@ std::optional<std::string> Replacement::objection(const Consent& consent) const 
     if (std::ranges::contains(unnamed, kSavedTime))
       reasons.back() += ". 'saved_time' is kept only if the upload's first run has it stored";
   }
-  if (dropped_records_ != 0U && !std::ranges::contains(consent.drop_columns, std::string_view("raw"))) {
+  const bool may_drop_records = std::ranges::contains(consent.drop_columns, std::string_view("raw"));
+  if (run_.inherited && run_.inherited->unmatched_records > 0 && !may_drop_records) {
+    const Mismatch& first = run_.inherited->first_unmatched;
+    reasons.push_back(std::format(
+        "{} of its events would get no raw record, though their numbers had one before the run dropped them, "
+        "as "
+        "event {} had at {}. If these are the same events, give their old times in a column 'saved_time', "
+        "with "
+        "their old key, or include 'raw'. If they are new, name 'raw' in 'drop_columns' (--drop-columns)",
+        run_.inherited->unmatched_records, first.event, first.stored));
+  }
+  if (dropped_records_ != 0U && !may_drop_records) {
     reasons.push_back(
         std::format("{} lose their raw records, since their 'raw' is null; give those too, or leave "
                     "'raw' out to keep the saved ones, or name it in 'drop_columns' (--drop-columns)",

@@ -22,7 +22,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 import uproot
-from corrow import fetch, pointers, raw_files
+from corrow import crc, fetch, pointers, raw_files
 from corrow.sources import ReadOptions, open_events
 from corrow.wire import Call, encode
 
@@ -226,7 +226,8 @@ def test_a_load_reads_for_checksums_only_if_it_lacks_them(db, remote, server, si
     table = events(pairs=3000)
     given = placed(table, site, files=1)
     remote.load(given)
-    assert not server.asked
+    remote.load(given)
+    assert server.sent == sum(given["raw_length"][:2].to_pylist())  # One look at the folder.
     first = db.snapshot().id
     assert db.load(given.drop_columns("raw_crc32")).id == first
 
@@ -286,7 +287,9 @@ def test_a_file_that_is_not_as_it_was_is_named(request, site, through, harm, sai
 def test_a_server_gives_only_the_records_bytes(remote, server, site, monkeypatch):
     monkeypatch.setattr(raw_files, "_PATIENCE_SECONDS", 600)
     table = events(pairs=40, raw_bytes=1000)
-    found = records(remote.load(placed(table, site)).search(**SEARCH).fetch())
+    snapshot = remote.load(placed(table, site))
+    server.sent = 0
+    found = records(snapshot.search(**SEARCH).fetch())
     assert found == records([table.filter(np.arange(120) % 3 < 2)])
     assert server.sent == 80 * 1000
 
@@ -541,14 +544,27 @@ def test_a_batch_may_come_again_with_digests_however_short_its_pointers(cluster,
             db.open_run(1).append(batch | {"raw_length": [5]}, until=T0 + 1)
 
 
-@pytest.mark.xfail(strict=True, reason="with `raw_crc32`, the load does not read these records")
-def test_a_replaced_file_is_noticed_if_the_given_crc_covers_only_a_varying_header(db, site, tmp_path):
+BLIND = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the load never saw the bytes")
+
+
+@pytest.mark.parametrize("trailer", [b"", b"end"])
+@pytest.mark.parametrize("has_root", [True, pytest.param(False, marks=BLIND)])
+def test_a_replaced_file_is_noticed_if_the_given_crc_covers_only_a_varying_header(
+    cluster, db, site, tmp_path, has_root, trailer
+):
     def numbered(edition):
-        raw = [b"%04d" % row + sealed(b"%d" % edition) for row in range(len(events()))]
+        raw = [b"%04d" % row + sealed(b"%d" % edition * (row + 1)) + trailer for row in range(len(events()))]
         return with_column(events(), "raw", raw)
 
-    db.load(placed(numbered(1), site))
+    with cluster.connect(db.dataset, raw_roots={"site": site} if has_root else {}) as loader:
+        loader.load(placed(numbered(1), site))
+    assert everything(db) == records([numbered(1)])
     site.rename(tmp_path / "old")
     placed(numbered(2), site)
     with pytest.raises(corrow.InputError, match="has changed"):
         everything(db)
+
+
+def test_padding_is_not_taken_for_a_checksum():
+    assert crc.sealed_stretches(b"a" + bytes(20) + b"\xff" * 20 + bytes(20) + b"\xff" * 4) == set()
+    assert crc.sealed_stretches(bytes(9) + sealed(bytes(range(256)) * 100) + bytes(7)) == {(9, 7)}

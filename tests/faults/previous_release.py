@@ -16,12 +16,13 @@ WORKLOAD = """
 import pathlib, runpy, sys, warnings
 import corrow
 import pandas  # Arrow would import it for the first batch, and that would count as a stall.
-from tests.faults.traffic import FIRST_LIVE_RUN
+from tests.faults.traffic import FIRST_LIVE_RUN, REDRAWN
 from tests.faults.workload import Workload
 
 assert corrow.__version__ == sys.argv[1]
 warnings.simplefilter("ignore")
 config, record = map(pathlib.Path, sys.argv[3:])
+REDRAWN["drop_columns"].append("raw")  # It gives dropped numbers to new events, and later releases ask.
 
 class Mixed(runpy.run_path(sys.argv[2])["CountsKeptRecords"], Workload):
     def upload(self, db, op, run, table, live=None):

@@ -58,7 +58,12 @@ def written(snapshot):
 
 
 # Each version of a run draws its events, their times and its optional columns anew.
-REDRAWN = {"trust_numbers": True, "drop_events": True, "drop_columns": ["charge", "flags", "energy", "z"]}
+# So a number that comes back is another event's, which is to get no record.
+REDRAWN = {
+    "trust_numbers": True,
+    "drop_events": True,
+    "drop_columns": ["charge", "flags", "energy", "z", "raw"],
+}
 MUON = "(flags & 1) != 0"
 PAIRS = {"prompt": "0.7 <= energy <= 12", "delayed": "1.9 <= energy <= 2.5", "window": ["0 ns", "1 ms"]}
 SEARCHES = [

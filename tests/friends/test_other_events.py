@@ -55,6 +55,21 @@ def test_trust_does_not_give_a_new_event_the_record_of_a_dropped_one(db):
     assert records(latest) == [*map(each_its_own, TIMES)]
 
 
+@pytest.mark.parametrize("cure", ["saved_time", "drop_columns"])
+def test_an_event_that_comes_back_with_a_corrected_time_does_not_lose_its_record_unasked(db, cure):
+    db.load(in_order(TIMES, each_its_own))
+    db.reprocess(in_order(TIMES[:-1], shift=7), trust_numbers=True)
+    whole, kept = in_order(TIMES, shift=7), [*map(each_its_own, TIMES)]
+    with pytest.raises(
+        InputError, match=r"1 of its events would get no raw record.*'saved_time'.*drop_columns"
+    ):
+        db.reprocess(whole, trust_numbers=True)
+    if cure == "saved_time":
+        assert records(db.reprocess(whole, set="saved_time = time - 7 ns", trust_numbers=True)) == kept
+    else:
+        assert records(db.reprocess(whole, drop_columns="raw")) == [*kept[:-1], None]
+
+
 def frames(first, rows, header, **more):
     """Numbers and times come from the row, so only the records show which frame is which."""
     row = np.arange(rows)
@@ -134,6 +149,14 @@ def test_a_kept_measurement_does_not_outweigh_one_that_is_traded(db):
     db.load(tied([1, 1], gap=[9.5, 0], energy=[1.5, 2.5]), key="place")
     with pytest.raises(InputError, match="traded their values of 'energy'"):
         db.reprocess(tied([1, 1], gap=[9.5, 0], energy=[2.5, 1.5]))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a rank that changes is the same upload")
+def test_a_key_from_the_order_of_the_rows_is_refused_when_only_integers_show_it(db):
+    """Read `module` as a rank and `gap` as a position, and nothing was swapped."""
+    db.load(tied([1, 2], place=[0, 1], gap=[9.5, 0], energy=[1.5, 2.5], raw=[b"1", b"2"]), key="place")
+    with pytest.raises(InputError, match="traded"):
+        db.reprocess(tied([2, 1], place=[0, 1], gap=[9.5, 0], energy=[2.6, 1.6]))
 
 
 @pytest.fixture

@@ -6,11 +6,9 @@ import numpy as np
 import pyarrow as pa
 from pyarrow import types
 
-from corrow import pointers, raw_files
+from corrow import crc, pointers, raw_files
 from corrow.errors import InputError
 from corrow.sources.source import ReadOptions
-
-_OF_OWN_CRC = 0x2144DF1C  # The CRC-32 of any record that ends in its own.
 
 
 def is_in_place(schema: pa.Schema) -> bool:
@@ -46,12 +44,14 @@ def _must_be_read(columns: pa.RecordBatch, options: ReadOptions) -> bool:
     read them by is believed.
     """
     crcs, lengths = (columns[name].to_numpy().astype(np.uint64) for name in ("raw_crc32", "raw_length"))
-    if (crcs == _OF_OWN_CRC).any():
+    if (crcs == crc.OF_OWN_CRC).any():
         return True
     both = np.sort((lengths << 32 | crcs)[lengths > 0])
     roots = {pointers.root_and_path(name)[0] for name in columns["raw_file"].unique().drop_null().to_pylist()}
     assert options.roots is not None
-    return bool((both[2:] == both[:-2]).any()) and roots <= options.roots.places.keys()
+    return roots <= options.roots.places.keys() and (
+        bool((both[2:] == both[:-2]).any()) or raw_files.hold_own_checksums(options.roots, columns)
+    )
 
 
 def _checked(events: pa.RecordBatch, options: ReadOptions) -> pa.RecordBatch:
