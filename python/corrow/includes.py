@@ -57,7 +57,7 @@ class Resolver:
             if is_url(name) and not (is_sweep and "{" in os.fspath(name)):
                 copy = self._copy_of(os.fspath(name), _KINDS[key])
                 read_under[copy.url.partition("@")[0]], name = key, copy.path
-            take(self._sources_of_file(name), key)
+            take(self._sources_of_file(os.fspath(name)), key)
             return name
 
         for keys in search, *(search["sweep"] if isinstance(search.get("sweep"), list) else ()):
