@@ -34,11 +34,15 @@ TEST(SizeBounds, ABoundThatIsMeasuredOnceStaysAboveWhatTheDatasetTakes) {
       const Writer writer{site, run};
       writer.open();
       writer.append(part(events, 0, 20), events[20].time);
-      if (random() % 2 == 0) EXPECT_EQ(bound(), taken());
+      if (random() % 2 == 0) {
+        EXPECT_EQ(bound(), taken());
+      }
       writer.append(part(events, 20, 60), events.back().time + 1);
       writer.close();
     }
-    if (random() % 2 == 0) EXPECT_EQ(bound(), taken());
+    if (random() % 2 == 0) {
+      EXPECT_EQ(bound(), taken());
+    }
   }
   site[0].reprocess(make_run(2, 60, 5), Json::object(), /*with_raw=*/false);
   EXPECT_GE(bound(), taken());
