@@ -29,6 +29,10 @@ The largest gain was another: 0.9.0 had stopped deriving a limit on each member 
 |---|---|---|---|
 | `harsh`: off-time; shifts; standard | 521; 558; 12 | 518; 476; 13 | 336; 268; 12 |
 
+On five whole nodes, at a load of about 100, one run of the analysts' mix on `harsh` needed 0.73 cores for five searches a second, and an off-time search 1.0 s and 0.39 GB for each 193 million entries.
+On a quiet machine 0.9.0 had needed 1.42 cores, 2.5 s and 2 GB. **The targets of 0.4 cores and 0.5 s are missed.**
+On segments that 0.9.0 had written, eight standard searches cost 19.4 ms against its 18.6 on 214850, and 18.6 against 20.3 on 708691.
+
 ## What was not
 
 | Idea | Result |
