@@ -58,6 +58,10 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Live time: volumes, gaps and errors
 
+[long-veto-blinds-volume-check](long-veto-blinds-volume-check.md), [volume-check-pools-runs](volume-check-pools-runs.md), [tag-dropped-from-volume-sample](tag-dropped-from-volume-sample.md), [error-ignores-third-event](error-ignores-third-event.md),
+[thin-sample-misses-burst](thin-sample-misses-burst.md), [source-within-a-run](source-within-a-run.md), [scope-hides-dead-gain](scope-hides-dead-gain.md), [least-dt-pools-runs](least-dt-pools-runs.md),
+[sound-entry-ends-watch](sound-entry-ends-watch.md), [quotient-against-a-column](quotient-against-a-column.md)
+
 - [Probes filled a volume that the pairs did not](b26-volume-not-filled.md)
 - [Live time was that of one `dt`](b28-live-time-of-one-dt.md)
 - [In a burst, a rate's `error` was a sixth of its spread](b29-error-in-a-burst.md)

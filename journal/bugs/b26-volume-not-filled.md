@@ -6,6 +6,6 @@
 
 **Fix.** For each part, the probes are also tried at the places of up to 16,384 of its pairs, found without the vetoes by position. If the share that passes differs by over 1% and four times its chance spread, the call is refused. [The options](../decisions/live-time-checked-by-pairs.md).
 
-**Cost.** Two more searches and one more live time for each part, under a veto by position. Two tests whose only events were their muons now name `volume`, or cut those out. The check is over all runs in scope together.
+**Cost.** Two more searches and one more live time for each part, under a veto by position. Two tests whose only events were their muons now name `volume`, or cut those out.
 
 **Tests.** `tests/search/test_rates_of_uneven_pairs.py`.

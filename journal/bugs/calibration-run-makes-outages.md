@@ -6,6 +6,6 @@
 
 **Cause.** A part's limit on gaps went by its mean gap over all runs in reach.
 
-**Fix.** It goes by the part's quietest run. A source that stays for only some of a run can still shorten the limit, and the cure is a longer `longest_gap`.
+**Fix.** It goes by the part's quietest run. A source that stays for only some of a run was [mended later](source-within-a-run.md).
 
 **Tests.** `test_a_calibration_run_makes_no_outages_of_another_runs_gaps` in `tests/search/test_calibrated_rates.py`.

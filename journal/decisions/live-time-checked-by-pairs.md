@@ -11,7 +11,15 @@ Three figures of 0.9.0 rested on an assumption that nothing tested: that pairs f
 | Compare with the pairs that pass the vetoes | An empty region looks like one that is always vetoed, which is the case of a module that the muons miss |
 | **Compare with the pairs before the vetoes by position** | Chosen. It tests just what matters, and its power grows with the count as the rate's precision does |
 
-The first try refused two of the examples on a minute of simulated data, at 86.4% for 89.0%: each muon's products lie in that muon's own veto. So the longest veto's share of the scope is allowed for.
+The first try refused two of the examples on a minute of simulated data, at 86.4% for 89.0%: each muon's products lie in that muon's own veto. The second allowed for the longest veto's share of the scope, and a long veto then hid 35%.
+
+| For the products | Why not |
+|---|---|
+| No allowance | Sound searches of short scopes are refused, and their cure switches the whole check off |
+| Forgive what the events near a pair's own time cost | It also forgives that share of a true unevenness |
+| **Leave those events out, at the pair's place and in the volume alike** | Chosen. Under evenness the two agree exactly. In a scope shorter than the veto little is left to compare, so there only a cost that is too low shows |
+
+Each run or interval is tested, and so are their twos, fours and so on. A row may have one pair, where four sigmas would be wrong, so the limit is Chernoff's bound, with the logarithm of the rows' number added.
 Background that the veto is there to remove can still raise this alarm, if it crowds where the muons always pass. `efficiency=["volume"]` settles that.
 
 ## `dt`
@@ -23,7 +31,7 @@ A given `dt` can't mean even pairs, or a capture in 30 us within 1 ms would pay 
 Its slope is fitted so that the 16 have exactly that mean, and a cost that is linear in `dt` comes out as before.
 
 The first try gave the even mean whenever `dt` was not given. A window of 1 ms then took 0.5 ms from each run's end, and some 30 tests that hold a live time to its round figure failed, as users' checks would.
-So the least `dt` still answers if its total is within 0.1% of the mean's, and `error` covers the difference.
+So the least `dt` still answers for each cell in which it is within 0.1% of the mean, and `error` covers the difference.
 
 ## Pairs that share events
 
@@ -38,4 +46,4 @@ For Poisson events, the variance of a count of pairs is the count plus the sum o
 | **A second pass, with a key for each sampled event** | Chosen. It is exact up to 131,072 pairs, and sweeps share it |
 
 A tally gives 128 neighbouring keys one array, which would be a kilobyte for each event. So keys with `Tally::kSparse` stand alone. The same sample carries the places for the volume's check.
-An event's pairs are counted within one run and between two edges of `per`. Beyond 131,072 pairs the sample thins, and with thousands of rows a small burst may then be missed.
+An event's pairs are counted within one run and between two edges of `per`. Beyond 131,072 pairs the sample thins, and may miss a burst. A sketch misses none, but is noisy where the sample is exact. So the sample's figure is kept within four sigmas of the sketch's: 9% with up to 512 rows, 25% with 4,096, and a factor of 2.4 with 131,072.

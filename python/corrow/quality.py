@@ -34,6 +34,16 @@ class Prepared:
     def __init__(self, quality: Any) -> None:
         self.content, self.packed = prepared(quality)
 
+    def forgives(self, error: InputError) -> bool:
+        """Whether the error is that a run ended before its entry's times. If so, that is an error no more.
+
+        Nodes of 0.9.0 know neither the error nor the key.
+        """
+        if "lie outside its runs" not in str(error) or "accepted" in self.packed:
+            return False
+        self.packed = self.packed | {"accepted": True}
+        return True
+
 
 def prepared(quality: Any) -> tuple[Json, Json]:
     """Its content, which must not be changed, and the same packed for a request."""

@@ -94,6 +94,9 @@ class Watch(Iterator[Result]):
                     return result
             except RetryableError as error:
                 warnings.warn(f"the watch goes on, but is late: {error}", stacklevel=2)
+            except InputError as error:
+                if not ("quality" in self._search.keys and self._search.keys["quality"].forgives(error)):
+                    raise
 
     def _look(self) -> Result | None:
         step = _Step(self._db, self._search, self._position)

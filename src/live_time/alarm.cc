@@ -3,6 +3,7 @@
 #include "expr/analysis.h"
 #include "expr/lookup.h"
 #include "expr/suggest.h"
+#include "live_time/recorded_check.h"
 #include "search/spec/implication.h"
 #include "search/spec/table_values.h"
 
@@ -310,9 +311,9 @@ void require_events_in_odd_cells(const Plan& plan, const Detector& detector, con
              "a shorter time, or give the table edges in `time` itself.",
              name);
       own = times_without(own, mixed);
-      // A part in which such an event can never pass is as one that a cut leaves out.
-      if (own.empty() ||
-          (open(need.cut, times).empty() && (need.member || !times_open(plan, need.cut, times).empty())))
+      // A part in which such an event can pass in no run, in scope or not, is as one that a cut leaves out.
+      if (own.empty() || (open(need.cut, recorded_time(*plan.timeline)).empty() &&
+                          (need.member || !times_open(plan, need.cut, times).empty())))
         continue;
       if (!unneeded) unneeded = times_unneeded(plan, detector, pairs, need);
       // At a cell's edge a probe has one member on each side. Only a pair could show that such a probe

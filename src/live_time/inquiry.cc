@@ -37,16 +37,6 @@ std::pair<int64_t, int64_t> key_of(const Json& row) {
   return {row["run"], 0};
 }
 
-void refuse_former_options(const SpecEntry& options) {
-  if (options["max_silence"].given())
-    options["max_silence"].refuse(
-        "outages are now declared. Give a `quality` with longest_gap = \"2 s\" in its place, and `corrow "
-        "quality scan --off` writes one that takes every longer gap out.");
-  if (options["parts"].given())
-    options["parts"].refuse(
-        "this now belongs in `quality`, with each value: parts = { module = [1, 2, 3, 4] }.");
-}
-
 void require_known_names(const Plan& plan, const SpecEntry& search) {
   if (plan.search().efficiency.empty() || plan.timeline->segments.empty()) return;
   std::set<std::string> known{"r", "rho", "dt", "distance", "prompt", "delayed", kEvenVolume};
@@ -117,9 +107,7 @@ struct Share {
   Question* counts = nullptr;   // Null if no count is needed.
   std::string part;             // Such as "module 2".
   Question* members = nullptr;  // A sample of its pairs' events, if two pairs could share one.
-  // If vetoes go by position: the pairs without those vetoes, a sample of their places, and the live time
-  // there.
-  Question *unvetoed = nullptr, *places = nullptr, *at_places = nullptr;
+  Question *unvetoed = nullptr, *places = nullptr;  // Its pairs but for the vetoes by position, and a sample.
 };
 
 // One search of the request.
@@ -128,11 +116,11 @@ struct Asked {
   std::map<int64_t, std::vector<Share>> shares;  // By the value of `by`, or 0.
   Json clauses;
   double variance_per_count = 1;
+  uint64_t members = 1;  // The events of one row, with a third that a near picks.
   bool has_pairs = false;
-  uint64_t events = 0;              // No more can be members.
-  std::optional<Subject> place_of;  // The member whose places must fill the volume.
-  double own_veto = 0;              // The longest veto, as a share of the time in scope.
-  std::vector<std::string> efficiency;
+  uint64_t events = 0;                                 // No more can be members.
+  std::optional<Subject> place_of;                     // The member whose places must fill the volume.
+  Json by_position = Json::array({kLooksByPosition});  // For kWithoutKey.
 };
 
 // As Json::update(), which would copy each value, and again whenever the object grows.
@@ -174,7 +162,6 @@ class Inquiry {
         ask_(ask),
         base_(std::move(request)),
         gives_rates_(base_.at("output") == "rates") {
-    refuse_former_options(SpecEntry(base_, "")["options"]);
     if (SpecEntry(base_, "")["sweep"].given()) {
       read_families(base_, *timeline_);
       sweep_ = std::move(base_["sweep"]);
@@ -265,15 +252,14 @@ class Inquiry {
     Asked asked{.rows = rows_of(plan, !gives_rates_),
                 .clauses = sorted.report,
                 .variance_per_count = variance_per_count(plan.search()),
-                .has_pairs = plan.search().window.has_value(),
-                .efficiency = plan.search().efficiency};
+                .members = 1U + plan.search().window.has_value() + plan.search().every_third.has_value(),
+                .has_pairs = plan.search().window.has_value()};
     for (const uint32_t run : runs_with(*timeline_, gaps_.value().times()))
       asked.events += timeline_->runs[run].rows;
     for (const LookSpec& veto : plan.search().vetoes)
-      if (std::ranges::any_of(veto.where.inputs(), is_position))
-        asked.own_veto = std::max(asked.own_veto, static_cast<double>(veto.to.offset - veto.from.offset) /
-                                                      std::max<double>(cells.scope_time(), 1));
-    if (needs_volume(plan.search()) && !std::ranges::contains(asked.efficiency, kEvenVolume))
+      if (!veto.implied_by.empty() && reads_place_of_pair(veto.where))
+        asked.by_position.push_back(kLooksByPosition + veto.name);
+    if (needs_volume(plan.search()) && !std::ranges::contains(plan.search().efficiency, kEvenVolume))
       asked.place_of = asked.has_pairs && !vetoes_read_place_of(plan.search(), Subject::kPrompt)
                            ? Subject::kDelayed
                            : Subject::kPrompt;
@@ -412,29 +398,23 @@ class Inquiry {
                                              std::plus())
                     : 0;
     };
-    const Json without = Json::array({kLooksByPosition});
     for_each_share([&](const Asked& asked, int64_t value, Share& share) {
       if (const uint64_t pairs = pairs_of(counts_of(share.counts, value));
-          gives_rates_ && asked.has_pairs && pairs > 1)
-        share.members = ask(share, {{kSampleKey, member_sample(std::min(2 * pairs, asked.events))}});
-      if (asked.place_of) share.unvetoed = ask(share, {{kWithoutKey, without}});
+          gives_rates_ && asked.members > 1 && pairs > 1)
+        share.members = ask(share, {{kSampleKey, member_sample(std::min(asked.members * pairs, asked.events) +
+                                                               (asked.members > 2 ? 2 * pairs : 0))}});
+      if (asked.place_of) share.unvetoed = ask(share, {{kWithoutKey, asked.by_position}});
     });
     for_each_share([&](const Asked& asked, int64_t, Share& share) {
       if (const uint64_t pairs = pairs_of(counts_of(share.unvetoed, 0)); pairs > 0)
         share.places =
-            ask(share, {{kWithoutKey, without},
+            ask(share, {{kWithoutKey, asked.by_position},
                         {kSampleKey, member_sample(std::min(pairs, asked.events), asked.place_of)}});
     });
     for_each_share([&](const Asked&, int64_t, Share& share) {
       if (share.places && !share.places->report["places"].empty())
-        share.at_places =
-            ask(share, {{kPlacesKey, share.places->report["places"]}}, share.live_time->group.keys);
-    });
-    for_each_share([](const Asked& asked, int64_t, const Share& share) {
-      if (share.at_places)
-        require_pairs_fill_volume(share.live_time->report, share.at_places->report,
-                                  share.places->report["places"], asked.own_veto, share.live_time->label,
-                                  asked.efficiency);
+        ask(share, {{kPlacesKey, share.places->report["places"]}},
+            share.live_time->group.keys);  // It can only refuse.
     });
   }
 
@@ -474,11 +454,10 @@ class Inquiry {
       for (size_t index = 0; const Json& row : share.counts->report["rows"]) {
         PartFigures& own = figures[key_of(row)];
         own.count = (*counts)["counts"][index];
-        // Pairs that share an event come and go together. A pair that counts several times shares both with
-        // itself.
-        const double alone = squares[index].get<double>() * asked.variance_per_count;
+        // Rows that share an event come and go together. Those of one pair share two, and so count once less.
+        const double alone = squares[index].get<double>() * asked.variance_per_count, count = own.count;
         const double sharing = share.members ? share.members->report["sharing"][index].get<double>() : 0;
-        own.variance = std::max(alone, 2 * static_cast<double>(own.count) * (1 + sharing) - alone);
+        own.variance = std::max(alone, count * (1 + sharing) - (asked.has_pairs ? alone - count : 0));
         ++index;
       }
     }

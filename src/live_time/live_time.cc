@@ -97,7 +97,8 @@ class LiveTime : public Output {
         dt_(plan.request.probes.dt),
         cells_(plan, gated_times(plan)),
         variants_(variants.size()),
-        varied_(varied_vetoes(plan, variants)) {
+        varied_(varied_vetoes(plan, variants)),
+        places_(places) {
     for (const Cell& cell : cells_.all())
       if (cell.total * shift_count() > std::numeric_limits<Nanos>::max())
         fail(
@@ -106,7 +107,7 @@ class LiveTime : public Output {
             cell.run);
     require_probes_suffice(plan);
     plan_trials();
-    if (needs_volume(plan.search())) volume_.emplace(volume_of(plan.request), places);
+    if (needs_volume(plan.search())) volume_.emplace(volume_of(plan.request));
   }
 
   size_t bins() const override {
@@ -151,36 +152,30 @@ class LiveTime : public Output {
   }
 
   void report(const Tally& total, Json& report) const override {
+    if (!places_.empty())
+      return places_.require_even(cells_.all(), plan_.search().efficiency, [&](const Cell& cell, size_t way) {
+        const Trial& trial = trials_[way];
+        return std::pair(total.at(trial.key(cell, kProbesTried)), total.at(trial.key(cell, kProbesVetoed)));
+      });
     std::vector<std::vector<Estimate>> all;
     for (const Trial& trial : trials_) all.push_back(estimates(trial, total));
-    // With no `dt` given, the mean is a guess. Within 0.1% of it, the least `dt` gives a figure that is
-    // exact.
-    std::span answers = std::span(all).first(mean_of_);
-    if (mean_of_ > 1 && !plan_.request.probes.mean_dt) {
-      Wide whole = 0, apart = 0;
-      for (const auto& [index, least] : std::views::enumerate(all[mean_of_])) {
-        Wide sum = 0;
-        for (const auto& trial : answers) sum += trial[index].live;
-        whole += sum, apart += std::max(sum - least.live * mean_of_, least.live * mean_of_ - sum);
-      }
-      if (apart <= whole / 1000) answers = std::span(all).subspan(mean_of_, 1);
-    }
     std::vector<LiveCells::Figures> figures;
-    int64_t tried = 0, vetoed = 0;
     for (const auto& [index, cell] : std::views::enumerate(cells_.all())) {
       LiveCells::Figures& own = figures.emplace_back(cell.total * shift_count());
-      for (const auto& trial : answers)
-        own.live += trial[index].live, own.variance += trial[index].variance / answers.size();
-      own.live /= std::ssize(answers);
+      for (const auto& trial : all | std::views::take(mean_of_))
+        own.live += trial[index].live, own.variance += trial[index].variance / mean_of_;
+      own.live /= mean_of_;
+      // With no `dt` given, the mean is a guess. Within 0.1% of it, the least `dt` gives an exact figure.
+      if (mean_of_ > 1 && !plan_.request.probes.mean_dt)
+        if (const auto [live, variance] = all[mean_of_][index];
+            std::max(live - own.live, own.live - live) <= own.live / 1000)
+          own.live = live, own.variance = variance;
       for (const auto& trial : all | std::views::drop(plan_.request.probes.mean_dt ? mean_of_ : 0)) {
         own.below = std::max(own.below, own.live - trial[index].live);
         own.above = std::max(own.above, trial[index].live - own.live);
       }
-      tried += total.at(trials_[0].key(cell, kProbesTried)),
-          vetoed += total.at(trials_[0].key(cell, kProbesVetoed));
     }
     report["live_time"] = cells_.report(figures);
-    if (volume_) report["probes"] = {{"tried", tried}, {"vetoed", vetoed}};
   }
 
  private:
@@ -212,6 +207,7 @@ class LiveTime : public Output {
     mean_of_ = dts.size();
     if (mean_of_ > 1) require_level(plan_.request.level, kLevel9, "live time that is a mean over the window");
     if (mean_of_ > 1) dts.append_range(mean ? std::vector{*mean} : std::vector{dt_.low, dt_.high});
+    if (!places_.empty()) dts = std::vector(PairPlaces::kWays, dts[mean_of_ / 2]), mean_of_ = 1;
     of_delayed_ = common_times(in_scope, recorded);
     if (const Offsets least{dt_.low, dt_.low}; shifts_)
       refuse_shifts_out_of_scope(plan_, cells_,
@@ -270,7 +266,8 @@ class LiveTime : public Output {
     auto any_probed = [&](auto test) {
       return std::ranges::any_of(probed_, [&](const PlacedLook& each) { return test(*each.look); });
     };
-    const bool tries_all = any_probed(reads_delayed_time), moves = tries_all || any_probed(lies_by_delayed);
+    const bool tries_all = !places_.empty() || any_probed(reads_delayed_time),
+               moves = tries_all || any_probed(lies_by_delayed);
     if (tries_all || (moves && trial.index >= mean_of_)) trial.probes_of = trial.index;
     sharing_ = moves && !tries_all ? mean_of_ : 1;
   }
@@ -418,14 +415,35 @@ class LiveTime : public Output {
     return placed;
   }
 
+  // Each probe borrows the place or the time of a pair. That may lie beyond a short cell, so that most of
+  // what vetoes the probe is out of the pair's reach.
+  std::vector<Nanos> borrow_pairs(size_t way, std::span<const Placed> placed,
+                                  std::span<ProbeVolume::Point> points) const {
+    Nanos far = 0;
+    for (const PlacedLook& each : probed_) far = std::max(far, reach_of(*each.look, dt_));
+    far = shifted(far, far);
+    std::vector<Nanos> own;
+    for (const auto [probe, point] : std::views::zip(placed, points)) {
+      const TimeSet& times = probe.cell->times;
+      const auto& pair =
+          places_.pick({shifted(times.front().start, -far), shifted(times.back().end, far)}, probe.seed);
+      if (way & PairPlaces::kAtPlace) point = pair.point;
+      if (way & PairPlaces::kWithoutOwn) own.push_back(pair.time);
+    }
+    return own;
+  }
+
   void count_vetoed(const Trial& trial, std::span<const Placed> placed, Reader& reader, Page& page) const {
     std::vector<ProbeVolume::Point> points;
     if (volume_)
       points = volume_->draw(std::vector(std::from_range, placed | std::views::transform(&Placed::seed)));
+    std::vector<Nanos> own;
+    if (!places_.empty()) own = borrow_pairs(trial.index, placed, points);
     Probes at_prompt(plan_, trial.dt.high, {std::from_range, placed | std::views::transform(&Placed::time)},
-                     points);
+                     points, own);
     auto later = [](const Placed& probe) { return shifted(probe.time, probe.shift); };
-    Probes at_delayed(plan_, trial.dt.high, {std::from_range, placed | std::views::transform(later)}, points);
+    Probes at_delayed(plan_, trial.dt.high, {std::from_range, placed | std::views::transform(later)}, points,
+                      own);
     auto in = [&](Subject place) -> Probes& { return place == Subject::kPrompt ? at_prompt : at_delayed; };
 
     std::vector<uint8_t> vetoed(placed.size());
@@ -476,6 +494,7 @@ class LiveTime : public Output {
   const LiveCells cells_;
   const size_t variants_;  // That the plan stands for. They differ only in vetoes that are probed.
   const std::vector<std::vector<VariedLook>> varied_;
+  const PairPlaces places_;  // If there are any, the trials only check the volume, one in each way.
   std::vector<Trial> trials_;
   size_t mean_of_ = 1;  // The answer is the mean of so many trials.
   size_t sharing_ = 1;  // So many trials share out one set of probes.

@@ -16,8 +16,8 @@ std::unique_ptr<Output> member_sample_output(const Plan& plan, const Json& spec)
 std::unique_ptr<Output> counts_by_cell_output(const Plan& plan);
 
 // For a search whose pairs have at most so many `events`. The report's `sharing` has for each row the mean
-// number of other pairs that a pair's member is in. Its `places` have, for each event that was that member,
-// the number of its pairs and the bits of its x, y and z as floats.
+// number of other pairs that a pair shares an event with. Its `places` have, in order, for each event that
+// was that member, its time, the number of its pairs and the bits of its x, y and z as floats.
 Json member_sample(uint64_t events, std::optional<expr::Subject> place_of = std::nullopt);
 
 // `count` adds to a page's tally, for one search or for each of a sweep.

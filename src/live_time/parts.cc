@@ -100,7 +100,7 @@ std::vector<Scale> scales_in(const Expression& cut, const std::function<bool(con
 Detector::Detector(const Plan& plan)
     : quality(plan.search().quality ? plan.search().quality : std::make_shared<const Quality>()),
       off(plan.off),
-      quiet(quality->times_of(quality->quiet, *plan.timeline)) {
+      quiet(quality->times_of(quality->quiet, *plan.timeline, &plan.scope)) {
   for (const Quality::Column& column : quality->columns) names.push_back(column.name);
   require_columns(plan, names);
   for (size_t part = 0; part < quality->parts(); ++part) labels.push_back(quality->values_of(part));

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <valarray>
 
 #include "search/spec/cut_parts.h"
+#include "search/spec/friends.h"
 #include "search/spec/table_values.h"
 
 namespace corrow {
@@ -25,11 +27,6 @@ constexpr const char* kGiveVolume =
     R"(Say where the pairs lie by the option `volume`, as in volume="r < 17 m" (--volume).)";
 
 bool is_about_position(const Expression& cut) { return std::ranges::all_of(cut.inputs(), is_position); }
-
-ProbeVolume::Point point_of(const Json& place) {
-  auto along = [&](size_t axis) { return std::bit_cast<float>(place[1 + axis].get<uint32_t>()); };
-  return {along(0), along(1), along(2)};
-}
 
 // Vetoes around both members cost such pairs two places, and a probe only one. Shifts part those in time.
 void refuse_members_apart(const Expression& clause, const SearchSpec& search) {
@@ -96,8 +93,7 @@ bool vetoes_read_place_of(const SearchSpec& search, expr::Subject member) {
 }
 
 bool needs_volume(const SearchSpec& search) {
-  return vetoes_read_place_of(search, expr::Subject::kPrompt) ||
-         vetoes_read_place_of(search, expr::Subject::kDelayed);
+  return std::ranges::any_of(search.vetoes, reads_place_of_pair, &LookSpec::where);
 }
 
 Expression volume_of(const SearchRequest& request) {
@@ -123,9 +119,7 @@ Expression volume_of(const SearchRequest& request) {
        at_one_point(Expression::all_of(parts)).with_subject(kPrompt, kEvent).with_subject(kDelayed, kEvent)});
 }
 
-ProbeVolume::ProbeVolume(const Expression& cut, const Json& places) : cut_(cut, expr::Layout::of(kPosition)) {
-  for (int64_t pairs = 0; const Json& place : places)
-    places_.push_back(point_of(place)), pairs_up_to_.push_back(pairs += place[0].get<int64_t>());
+ProbeVolume::ProbeVolume(const Expression& cut) : cut_(cut, expr::Layout::of(kPosition)) {
   const Expression written = as_written(cut);
   for (size_t axis = 0; axis < box_.size(); ++axis)
     box_[axis] = {edge(written, kPosition[axis].name, -1), edge(written, kPosition[axis].name, 1)};
@@ -139,13 +133,6 @@ ProbeVolume::ProbeVolume(const Expression& cut, const Json& places) : cut_(cut, 
 
 std::vector<ProbeVolume::Point> ProbeVolume::draw(std::span<const uint64_t> seeds) const {
   std::vector<Point> points(seeds.size());
-  if (!places_.empty()) {
-    for (const auto [point, seed] : std::views::zip(points, seeds))
-      point = places_[std::ranges::upper_bound(
-                          pairs_up_to_, static_cast<int64_t>(seeded_random(seed, 0) % pairs_up_to_.back())) -
-                      pairs_up_to_.begin()];
-    return points;
-  }
   std::vector<uint32_t> missing(seeds.size());
   std::ranges::iota(missing, 0);
   for (uint64_t attempt = 0; !missing.empty(); ++attempt) {
@@ -186,37 +173,78 @@ std::vector<uint8_t> ProbeVolume::inside(std::span<const Point> points) const {
   return passed;
 }
 
-// The shares that pass are held to 1% of the live time, or to four times what chance can do with so few pairs
-// and probes. That is at most as if each place passed always or never.
-void require_pairs_fill_volume(const Json& in_volume, const Json& at_places, const Json& places,
-                               double own_veto, const std::string& label,
-                               const std::vector<std::string>& efficiency) {
-  double pairs = 0, squares = 0, farthest = 0, lowest = INFINITY, highest = -INFINITY;
-  for (const Json& place : places) {
-    const auto [x, y, z] = point_of(place);
-    pairs += place[0].get<double>(), squares += std::pow(place[0].get<double>(), 2);
-    farthest = std::fmax(farthest, std::hypot(x, y, z)), lowest = std::fmin(lowest, z),
-    highest = std::fmax(highest, z);
+PairPlaces::PairPlaces(const Json& places) {
+  for (int64_t before = 0; const Json& place : places) {
+    auto along = [&](size_t axis) { return std::bit_cast<float>(place[2 + axis].get<uint32_t>()); };
+    before +=
+        all_.emplace_back(place[0], ProbeVolume::Point{along(0), along(1), along(2)}, place[1], before).pairs;
   }
-  double inverse = squares / pairs / pairs, spread = 0;  // The first is that of the sample's size.
-  auto passing = [&](const Json& report) {
-    const double tried = report["probes"]["tried"].get<double>() + 2,
-                 share = 1 - (report["probes"]["vetoed"].get<double>() + 1) / tried;
-    inverse += 1 / tried, spread = std::max(spread, share * (1 - share));
-    return share;
-  };
-  const double even = passing(in_volume), real = passing(at_places);
-  if (std::max(real - even, even - real - own_veto) <= std::max(0.01 * even, 4 * std::sqrt(spread * inverse)))
-    return;
-  fail(Fault::kInput,
-       "{}live time: the pairs don't fill the probes' volume evenly, or lie outside it. The vetoes by "
-       "position "
-       "leave {:.1f}% of the time there, but {:.1f}% where the pairs lie, at r up to {:.4g} mm and z from "
-       "{:.4g} to "
-       "{:.4g} mm. Say where they lie by the option `volume` (--volume). If parts lie apart or pairs crowd "
-       "somewhere, ask for each part or region by itself, and add the rates. Only if it is the vetoed "
-       "background that is uneven, give {}.",
-       label, 100 * even, 100 * real, farthest, lowest, highest, efficiency_with(efficiency, {kEvenVolume}));
+}
+
+std::span<const PairPlaces::Place> PairPlaces::within(Interval times) const {
+  return {std::ranges::lower_bound(all_, times.start, {}, &Place::time),
+          std::ranges::lower_bound(all_, times.end, {}, &Place::time)};
+}
+
+const PairPlaces::Place& PairPlaces::pick(Interval times, uint64_t seed) const {
+  const std::span some = within(times).empty() ? all_ : within(times);
+  const int64_t first = some.front().pairs_before, end = some.back().pairs_before + some.back().pairs;
+  const auto pair = first + static_cast<int64_t>(seeded_random(~seed, 2) % (end - first));
+  return std::ranges::upper_bound(some, pair, {}, &Place::pairs_before)[-1];
+}
+
+// A cell weighs as much as it has pairs. The shares that pass are held to 1%, or to what chance can do with
+// so few pairs and probes: Chernoff's bound at four sigmas, for all stretches together.
+void PairPlaces::require_even(std::span<const LiveCells::Cell> cells,
+                              const std::vector<std::string>& efficiency,
+                              const TriedAndVetoed& probes) const {
+  constexpr size_t kPairs = kWays, kSquares = kWays + 1;
+  std::vector<const LiveCells::Cell*> used;
+  std::vector before{
+      std::valarray<double>(kSquares + 1)};  // Sums over those: first the pairs that pass each way.
+  for (const LiveCells::Cell& cell : cells) {
+    std::valarray<double> sums(kSquares + 1);
+    for (const Place& place : within({cell.times.front().start, cell.times.back().end}))
+      sums[kPairs] += static_cast<double>(place.pairs), sums[kSquares] += std::pow(place.pairs, 2);
+    if (sums[kPairs] == 0) continue;
+    const auto tried = static_cast<double>(probes(cell, 0).first + 2);
+    for (size_t way = 0; way < kWays; ++way)
+      sums[way] = sums[kPairs] * (1 - static_cast<double>(probes(cell, way).second + 1) / tried);
+    sums[kSquares] += 2 * sums[kPairs] * sums[kPairs] / tried;
+    used.push_back(&cell), before.emplace_back(sums += before.back());
+  }
+  for (size_t width = std::bit_ceil(used.size()); width > 0; width /= 2) {
+    for (size_t first = 0; first < used.size(); first += width) {
+      const size_t end = std::min(first + width, used.size());
+      const std::valarray<double> sums = before[end] - before[first], share = sums / sums[kPairs];
+      auto differ = [&](double even, double real) {
+        const double surprise = real * std::log(real / even) + (1 - real) * std::log((1 - real) / (1 - even));
+        return std::abs(real - even) > 0.01 * even &&
+               surprise * sums[kPairs] / share[kSquares] > 8 + std::log(used.size());
+      };
+      // What made a pair can only veto its place more.
+      if (!differ(share[kWithoutOwn], share[kWithoutOwn | kAtPlace]) &&
+          !(share[kAtPlace] > share[0] && differ(share[0], share[kAtPlace])))
+        continue;
+      double farthest = 0, lowest = INFINITY, highest = -INFINITY;
+      for (const auto [x, y, z] :
+           within({used[first]->times.front().start, used[end - 1]->times.back().end}) |
+               std::views::transform(&Place::point))
+        farthest = std::fmax(farthest, std::hypot(x, y, z)), lowest = std::fmin(lowest, z),
+        highest = std::fmax(highest, z);
+      fail(Fault::kInput,
+           "live time: the pairs don't fill the probes' volume evenly, or lie outside it, from run {} to {}. "
+           "The "
+           "vetoes by position leave {:.1f}% of the time there, but {:.1f}% where the pairs lie, at r up to "
+           "{:.4g} mm and z from {:.4g} to {:.4g} mm. Say where they lie by the option `volume` (--volume). "
+           "If "
+           "that changes, ask for each time apart. If parts lie apart or pairs crowd somewhere, ask for each "
+           "part or region by itself, and add the rates. Only if it is the vetoed background that is uneven, "
+           "give {}.",
+           used[first]->run, used[end - 1]->run, 100 * share[0], 100 * share[kAtPlace], farthest, lowest,
+           highest, efficiency_with(efficiency, {kEvenVolume}));
+    }
+  }
 }
 
 }  // namespace corrow

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "expr/analysis.h"
-#include "search/pipeline/plan.h"
+#include "live_time/live_cells.h"
 
 namespace corrow {
 
@@ -23,11 +23,10 @@ class ProbeVolume {
  public:
   using Point = std::array<double, 3>;
 
-  // Throws kInput unless `cut` encloses some space. The `places` of a sample's report, if any, stand in for
-  // it.
-  explicit ProbeVolume(const expr::Expression& cut, const Json& places = {});
+  // Throws kInput unless `cut` encloses some space.
+  explicit ProbeVolume(const expr::Expression& cut);
 
-  // For each seed a point, uniform in the volume or one of the places, that depends on that seed alone.
+  // For each seed a point, uniform in the volume, that depends on that seed alone.
   std::vector<Point> draw(std::span<const uint64_t> seeds) const;
 
  private:
@@ -37,15 +36,33 @@ class ProbeVolume {
 
   expr::Program cut_;
   std::array<expr::Range, 3> box_;
-  std::vector<Point> places_;
-  std::vector<int64_t> pairs_up_to_;  // At each place and those before.
 };
 
-// Throws kInput if the vetoes cost clearly more or less at the pairs' `places` than in the volume. The first
-// two are the reports of live times. A pair that a muon made lies in that muon's veto, for up to the share
-// `own_veto` of the time.
-void require_pairs_fill_volume(const Json& in_volume, const Json& at_places, const Json& places,
-                               double own_veto, const std::string& label,
-                               const std::vector<std::string>& efficiency);
+// A sample of where pairs lie: the `places` of member_sample().
+class PairPlaces {
+ public:
+  struct Place {
+    Nanos time;
+    ProbeVolume::Point point;
+    int64_t pairs, pairs_before;
+  };
+  // A probe is tried in each combination of these: at a pair's place, and without the events in reach of that
+  // pair, which may have made it, as a muon makes neutrons.
+  enum Way : uint8_t { kAtPlace = 1, kWithoutOwn = 2, kWays = 4 };
+  using TriedAndVetoed = std::function<std::pair<int64_t, int64_t>(const LiveCells::Cell&, size_t way)>;
+
+  explicit PairPlaces(const Json& places);
+  bool empty() const { return all_.empty(); }
+  // That of a random pair of those times, if they have one.
+  const Place& pick(Interval times, uint64_t seed) const;
+  // Throws kInput if, in any stretch of cells, the vetoes cost clearly more or less here than in the volume.
+  void require_even(std::span<const LiveCells::Cell> cells, const std::vector<std::string>& efficiency,
+                    const TriedAndVetoed& probes) const;
+
+ private:
+  std::span<const Place> within(Interval times) const;
+
+  std::vector<Place> all_;  // In time order.
+};
 
 }  // namespace corrow

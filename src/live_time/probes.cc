@@ -30,6 +30,10 @@ Offsets window_from_prompt(const Look& look, Offsets dt) {
           look.to.offset + member_offset(dt.high, look.to.anchor)};
 }
 
+Nanos reach_of(const Look& look, Offsets dt) {
+  return shifted(std::max(std::abs(look.from.offset), std::abs(look.to.offset)), dt.high);
+}
+
 bool depends_on_pair(const Look& look) {
   return std::ranges::any_of(inputs_of(look),
                              [](const Input& input) { return input.subject != Subject::kEvent; });
@@ -90,6 +94,7 @@ void Probes::for_each_match(Reader& reader, const Look& look, Offsets dt, const 
                             const std::function<void(const Events&, const Matches&)>& visit) {
   const Offsets window = window_from_prompt(look, dt);
   if (window.low > window.high) return;
+  const Nanos reach = reach_of(look, plan_.request.probes.dt);
   Windows windows;
   for (Nanos time : times_) {
     windows.start.push_back(shifted(time, window.low));
@@ -108,6 +113,7 @@ void Probes::for_each_match(Reader& reader, const Look& look, Offsets dt, const 
     };
     for (uint32_t probe = 0; probe < settled.size(); ++probe) {
       for (uint32_t event = spans.first[probe]; event < spans.end[probe] && !settled[probe]; ++event) {
+        if (!own_.empty() && std::abs(events.times()[event] - own_[probe]) <= reach) continue;
         candidates.anchors.push_back(probe);
         candidates.events.push_back(event);
         if (candidates.size() == kBatch) test();

@@ -29,12 +29,17 @@ void require_probes_suffice(const Plan& plan);
 // all.
 Offsets window_from_prompt(const Look& look, Offsets dt);
 
+// No event that the look sees is farther than this from either member.
+Nanos reach_of(const Look& look, Offsets dt);
+
 // Some probes, in one of their places.
 class Probes {
  public:
-  // `times` are their prompts'. `points` is empty unless a look needs it, and must outlive this.
-  Probes(const Plan& plan, Nanos dt, std::vector<Nanos> times, std::span<const ProbeVolume::Point> points)
-      : plan_(plan), dt_(dt), times_(std::move(times)), points_(points) {}
+  // `times` are their prompts'. `points` is empty unless a look needs it. If the probes have `own` times,
+  // each misses the events in a look's reach of its own. Both must outlive this.
+  Probes(const Plan& plan, Nanos dt, std::vector<Nanos> times, std::span<const ProbeVolume::Point> points,
+         std::span<const Nanos> own)
+      : plan_(plan), dt_(dt), times_(std::move(times)), points_(points), own_(own) {}
 
   // Visits, in batches, the events that `look` matches for each probe until that is `settled`. `dt` is for
   // its window.
@@ -50,6 +55,7 @@ class Probes {
   Nanos dt_;
   std::vector<Nanos> times_;
   std::span<const ProbeVolume::Point> points_;
+  std::span<const Nanos> own_;
   std::map<std::pair<std::string, Nanos>, Column> columns_;  // By name, and what is added to a time.
 };
 

@@ -13,7 +13,7 @@ constexpr size_t kMostGaps = 1 << 22;
 
 // The longest gaps may be the outages themselves, so this many say nothing of the usual one.
 constexpr uint64_t kOddGaps = 10;
-constexpr uint64_t kEventsForMean = 200;
+constexpr uint64_t kGapsInOctave = 25;  // 200 random gaps have as many in each of three.
 
 // An outage must not count in the mean gap by which it is judged. This is at least the part of `on` that lies
 // in the longest silence.
@@ -22,6 +22,18 @@ Nanos longest_silence(const Presence& presence, const TimeSet& on) {
   const Nanos not_on = presence.last - presence.first - on_in({presence.first, presence.last});
   return std::max({on_in({kAllTime.start, presence.first}), on_in({presence.last, kAllTime.end}),
                    static_cast<Nanos>(presence.longest) - not_on});
+}
+
+// The mean gap of a run's quietest stretch, or 0 if the events are too few to tell. Random gaps spread over
+// three octaves at least, which a few outages, or many of one length, don't. Their tail falls by the mean.
+double slowest_mean_gap(const Presence& presence) {
+  for (size_t top = presence.gaps.size() - 1; top > 3; --top) {
+    const std::span octaves = std::span(presence.gaps).subspan(top - 2, 3);
+    if (std::ranges::min(octaves) < kGapsInOctave) continue;
+    const double fall = std::log1p(static_cast<double>(octaves[1]) / static_cast<double>(octaves[2]));
+    return std::ldexp(0.25, static_cast<int>(top)) / std::max(fall, 0.25);
+  }
+  return 0;
 }
 
 // Joins the rows of a census: first those of each run, and then the runs.
@@ -80,9 +92,7 @@ class CensusReader {
         for (const auto& [start, end] : std::exchange(presence.listed, {}))
           heard.within_runs.push_back({start - 1, end});
         if (std::cmp_greater(presence.longest, ignored_)) heard.longest.emplace_back(run_, presence.longest);
-        if (presence.count >= kEventsForMean)
-          heard.slowest_mean_gap =
-              std::max(heard.slowest_mean_gap, mean_gap(presence, {{presence.first, presence.last + 1}}));
+        heard.slowest_mean_gap = std::max(heard.slowest_mean_gap, slowest_mean_gap(presence));
         heard.all.append(presence);
       }
       require_few_parts(hearing.size(), column);

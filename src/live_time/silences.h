@@ -13,7 +13,7 @@ constexpr double kMeanGaps = 40;
 
 // What a census says of one label in one of its columns. Each gap runs from one event to the next.
 struct Heard {
-  double slowest_mean_gap = 0;  // Of any one run that has enough events to tell.
+  double slowest_mean_gap = 0;  // Of any stretch of a run that has enough events to tell.
   Presence all;
   std::vector<Interval> between_runs;
   std::vector<Interval> within_runs;                   // Those that the column lists.

@@ -15,7 +15,8 @@ Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& t
   const StepLimit limit(2'000'000'000, kTooLong);
   const std::string output = request.value("output", "");
   if (output == "why") return why_search(request, timeline);
-  if (request.contains(kSampleKey) || request.value(kWithoutKey, Json()) == Json::array({kLooksByPosition}))
+  if (request.contains(kSampleKey) ||
+      std::ranges::contains(request.value(kWithoutKey, Json()), Json(kLooksByPosition)))
     require_level(request.value(kLevelKey, kLevel9), kLevel9,
                   "a rate of pairs, or live time under a veto by position,");
   if (request.contains(kCensusKey)) return census_search(request, timeline);

@@ -250,3 +250,23 @@ def test_a_calibration_run_makes_no_outages_of_another_runs_gaps(db):
     events["module"] = np.where(events["event"] < 5000, 1, 2)
     rates = db.load(events, live=LIVE).rates(runs=[1], by="module", quality=IN_MODULES["quality"])
     assert rates["rate"].to_pylist() == pytest.approx([25, 25], rel=0.1)
+
+
+@pytest.mark.parametrize("source_seconds", [35, 80])
+def test_a_source_in_a_part_of_a_run_makes_no_outages_of_the_rest(db, source_seconds):
+    rng = np.random.default_rng(0)
+    time = np.r_[rng.integers(100 * SECOND, size=4000), rng.integers(source_seconds * SECOND, size=100_000)]
+    events = {"time": EPOCH + time, "run": 0 * time + 1, "event": np.arange(len(time))}
+    events["module"] = np.where(events["event"] < 2000, 1, 2)
+    assert len(db.load(events, live=LIVE[:1]).silences(quality=IN_MODULES["quality"])) == 0
+
+
+def test_a_gain_that_is_dead_in_one_module_is_noticed_in_its_run_alone(db):
+    events = drawn()
+    events["module"] = np.where(events["event"] < 4000, events["event"] % 2, events["event"] // 7 % 2) + 1
+    gain = {"by": ["run", "module"], "values": {(1, 1): 1, (1, 2): 1, (2, 1): 1, (2, 2): NAN}}
+    search = SCALED | {"tables": {"k": gain}, "quality": IN_MODULES["quality"]}
+    snapshot = db.load(events, live=LIVE)
+    assert snapshot.rates(**search, runs=[1])["rate"].to_pylist() == pytest.approx([10], rel=0.01)
+    with pytest.raises(InputError, match="is NaN, 0 or negative in module 2"):
+        snapshot.rates(**search, runs=[2])

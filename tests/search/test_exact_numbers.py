@@ -1,6 +1,7 @@
 """Tables, units and bin edges keep every digit, or the search is refused."""
 
 import math
+from contextlib import suppress
 from decimal import Decimal
 
 import numpy as np
@@ -148,6 +149,11 @@ ROUNDED = [
     "(time / 25 ns >= time // 25 ns + 1)",
     "(time // 1 us / 1 MHz <= time)",
     f"(time / 1 ns > {EPOCH + 1})",
+    "time / 1 s - seconds",
+    "(time / 1 us > time // 1 us + 0.1)",
+    "time * 1e-9 - (seconds + tof / 1 s)",
+    "floor(time / 25 ns * (1 + module))",
+    "(time / 1 s * tof) % 1",
     "start + tof",
     "seconds * 1 s + tof",
     f"{EPOCH + 1} ns + tof",
@@ -179,6 +185,7 @@ def test_no_part_of_a_search_rounds_a_time_beside_a_float(snapshot):
         {"near": {"mu": look | {"columns": {"t": "time / 25 ns"}}}, "where": "floor(mu_t) % 2 == 1"},
         {"near": {"mu": look | {"sums": {"t": "time / 25 ns"}}}, "where": "mu_t % 2 < 1"},
         {"where": "delayed.start * delayed.module / 1 us - prompt.start * (1 - prompt.module) / 1 us < 1"},
+        {"where": "delayed.time / 1 s - prompt.seconds < 1e-7"},
         {"tables": {"k": {"by": own, "edges": [0, 1e30], "values": [1]}}, "prompt": "k > 0"},
     ]:
         with pytest.raises(InputError, match="would round it"):
@@ -246,6 +253,12 @@ def test_quotients_that_keep_their_digits_are_taken(snapshot):
     assert values_of(snapshot, "time / 1 s - 1e9") == (TIMES / 1e9 - 1e9).tolist()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the quotient is a float")
+def test_a_quotient_of_a_time_is_exact_against_a_constant(snapshot):
+    with suppress(InputError):
+        assert values_of(snapshot, f"time / 1 us - {EPOCH // 1000}") == pytest.approx((TIMES - EPOCH) / 1000)
+
+
 def test_a_quotient_of_a_time_is_held_against_small_values(snapshot):
     drift, days = "(time / 1 d - 19000) / 1000", (EPOCH / 86_400e9 - 19_000) / 1000
     for cut, passes in [
@@ -256,6 +269,8 @@ def test_a_quotient_of_a_time_is_held_against_small_values(snapshot):
         ("floor(seconds / module) > 0", ROWS >= 0),
     ]:
         assert snapshot.count(prompt=cut) == passes.sum()
+    assert snapshot.count(prompt="time * 1.0 / 1 s - seconds < 1") == len(ROWS)
+    assert snapshot.count(**PAIRS, where="prompt.time / 1 d - 19000 > prompt.module * delayed.tof") == 200
     near = {"mu": {"window": ["prompt - 2 ms", "prompt"], "columns": {"ago": "(prompt.time - time) / 1 us"}}}
     search = PAIRS | {"near": near, "where": "floor(mu_ago) == 999 and mu_ago > dt / 1 us"}
     assert snapshot.count(**search) == 199

@@ -40,6 +40,22 @@ def test_a_busy_parts_members_may_not_fall_silent_beside_a_slow_part(db):
     assert rates["rate"].to_pylist()[1:] == pytest.approx([25, 25], rel=0.03)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="their lengths are those of a quiet stretch's gaps"
+)
+def test_a_scan_finds_a_busy_parts_many_trips_of_mixed_lengths(db):
+    rng = np.random.default_rng(3)
+    starts = np.arange(0, 4000, 10)
+    trips = list(zip(starts, starts + np.minimum(rng.exponential(2, len(starts)), 9), strict=True))
+    module = np.repeat([0, 1], [1200, 400_000])
+    t = rng.uniform(0, 4000, len(module))
+    kept = (module == 0) | ~within(t, trips)
+    events = {"time": nanoseconds(t), "run": 0 * module + 1, "event": np.arange(len(t)), "module": module}
+    snapshot = db.load({name: values[kept] for name, values in events.items()})
+    quality = scanned(snapshot, ADVISED | {"parts": {"module": [0, 1]}})
+    assert snapshot.rates(by="module", quality=quality)["rate"][1].as_py() == pytest.approx(100, rel=0.03)
+
+
 def two_runs(db, start):
     event = np.arange(2000)
     events = {"run": 4100 + event // 1000, "event": event, "time": start + event * SECOND // 10}
@@ -73,3 +89,23 @@ def test_an_entry_may_be_about_time_that_is_yet_to_come(db):
     run.append({"event": [0], "time": [EPOCH + 300 * SECOND]}, until=EPOCH + 301 * SECOND)
     off = [{"runs": runs, "times": later} for runs in ([4102], [4103], [4100, 4103])]
     assert db.snapshot().count(quality={"off": off}) == 2001
+
+
+@pytest.mark.filterwarnings("ignore:time was taken back")
+@pytest.mark.parametrize("next_start", [4, 10])
+@pytest.mark.parametrize("is_trimmed", [False, True])
+def test_an_entry_whose_run_ends_early_stops_no_watch_and_no_search_of_other_runs(db, is_trimmed, next_start):
+    def append(run, second, until):
+        run.append({"time": [EPOCH + second * SECOND], "event": [second]}, until=EPOCH + until * SECOND)
+
+    quality = {"off": [{"runs": [1], "times": [EPOCH + 5 * SECOND, EPOCH + 8 * SECOND]}]}
+    append(first := db.open_run(1), 0, 8 if is_trimmed else 1)
+    watch = db.watch(since=EPOCH, quality=quality)
+    assert len(next(watch)) == 1
+    db.trim(1, EPOCH + 3 * SECOND) if is_trimmed else first.close()
+    append(db.open_run(2), next_start, 11)
+    assert next(watch).table["prompt_run"].to_pylist() == [2]
+    with pytest.raises(InputError, match="lie outside its runs"):
+        db.snapshot().count(quality=quality, runs=[1])
+    if next_start == 10:
+        assert db.snapshot().count(quality=quality, runs=[2]) == 1

@@ -1,5 +1,7 @@
 """Pairs may be uneven in place, in `dt` and in time. A rate and its error are right, or can be cured."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from corrow import InputError
@@ -154,3 +156,185 @@ def test_a_sweep_has_the_errors_of_its_searches(bursts):
     assert [each.to_pylist() for each in swept] == [
         bursts.rates(**search, **each).to_pylist() for each in sweep
     ]
+
+
+def in_ball(rng, size, radius):
+    way = rng.normal(size=(3, size))
+    return way * radius * rng.random(size) ** (1 / 3) / np.linalg.norm(way, axis=0)
+
+
+def load_kinds(db, seconds, run_of, *kinds):
+    """Each kind is its times in seconds, and their places."""
+    time = (np.concatenate([times for times, _ in kinds]) * SECOND).astype(np.int64)
+    x, y, z = np.hstack([places for _, places in kinds])
+    events = {"time": EPOCH + time, "run": run_of(time / SECOND), "event": np.arange(len(time))}
+    events |= {"x": x, "y": y, "z": z, "kind": np.repeat(range(len(kinds)), [len(t) for t, _ in kinds])}
+    return Declared(db.load(events, live=[[EPOCH, EPOCH + seconds * SECOND]]))
+
+
+def one_run(seconds):
+    return np.ones(len(seconds), int)
+
+
+def after(seconds, metres, events="kind == 1"):
+    window = [f"prompt - {seconds} s", "prompt"]
+    return {"events": events, "window": window, "where": f"distance(prompt) < {metres} m"}
+
+
+@pytest.mark.parametrize(
+    "vetoes", [[after(1, 7), after(90, 0.1)], [after(20, 2.5)]], ids=["a second that costs nothing", "one"]
+)
+def test_a_long_veto_does_not_blind_the_check(db, vetoes):
+    rng = np.random.default_rng(4)
+    pairs, muons = ((rng.uniform(0, 100, n), in_ball(rng, n, r)) for n, r in [(10_000, 4000), (300, 10_000)])
+    snapshot, search = load_kinds(db, 100, one_run, pairs, muons), {"prompt": "kind == 0 and r < 10 m"}
+    with pytest.raises(InputError, match="don't fill"):
+        snapshot.rates(**search, vetoes=vetoes)
+    assert snapshot.rates(**search, vetoes=vetoes, volume="r < 4 m")["rate"][0].as_py() == pytest.approx(
+        100, 0.05
+    )
+
+
+def test_products_that_lie_in_their_muons_long_veto_are_no_unevenness(db):
+    rng = np.random.default_rng(5)
+    muons = rng.uniform(0, 80, 300), in_ball(rng, 300, 5000)
+    products = np.repeat(muons[0], 30) + rng.uniform(0, 20, 9000), np.repeat(muons[1], 30, axis=1)
+    snapshot = load_kinds(
+        db, 100, one_run, (rng.uniform(0, 100, 3000), in_ball(rng, 3000, 5000)), muons, products
+    )
+    rates = snapshot.rates(prompt="kind != 1 and r < 5 m", vetoes=[after(20, 0.5)])
+    assert rates["rate"][0].as_py() == pytest.approx(30, rel=0.03)
+
+
+@pytest.mark.parametrize("changed", ["pairs", "muons"])
+def test_one_run_among_many_is_checked_by_itself(db, changed):
+    """In run 30 the pairs crowd in the middle. Or they always do, and only that run has many muons."""
+    rng = np.random.default_rng(6)
+    time = rng.uniform(0, 1000, 16_000)
+    radius = np.where((time // 20 == 30) | (changed == "muons"), 1000, 10_000)
+    muons = rng.uniform(0, 1000, 3000) if changed == "pairs" else rng.uniform(600, 619, 120)
+    kinds = (time, in_ball(rng, len(time), radius)), (muons, in_ball(rng, len(muons), 10_000))
+    snapshot = load_kinds(db, 1000, lambda seconds: (seconds // 20).astype(int), *kinds)
+    search = {"prompt": "kind == 0 and r < 10 m", "vetoes": [after(1, 7)]}
+    with pytest.raises(InputError, match=r"don't fill .* from run \d+ to 3\d"):
+        snapshot.rates(**search)
+    if changed == "pairs":
+        assert snapshot.rates(**search, runs=["0-29", "31-49"])["rate"].to_numpy().mean() == pytest.approx(
+            16, 0.04
+        )
+
+
+@pytest.mark.parametrize(
+    "tag",
+    [
+        {"classes": {"tagged": {"with": "kind == 2", "window": [0, "1 us"], "where": "distance < 1 m"}}},
+        {"near": {"tag": after(1e-6, 1, "kind == 2")}},
+    ],
+    ids=["class", "near"],
+)
+def test_the_check_goes_by_the_pairs_that_a_tag_by_position_leaves(db, tag):
+    rng = np.random.default_rng(7)
+    time, place = rng.uniform(0, 100, 10_000), in_ball(rng, 10_000, 10_000)
+    inner = np.linalg.norm(place, axis=0) < 5000
+    tags = time[inner] + (5e-7 if "classes" in tag else -5e-7), place[:, inner]
+    snapshot = load_kinds(
+        db, 100, one_run, (time, place), (rng.uniform(0, 100, 300), in_ball(rng, 300, 10_000)), tags
+    )
+    search = tag | {"prompt": "kind == 0 and r < 10 m", "vetoes": [after(1, 7)]}
+    search["where"] = "prompt.tagged" if "classes" in tag else "tag_count > 0"
+    with pytest.warns(UserWarning, match="needs another event"):
+        (rate,) = snapshot.rates(**search, volume="r < 5 m")["rate"].to_pylist()
+    assert rate == pytest.approx(inner.sum() / 100, rel=0.12)
+    with pytest.raises(InputError, match="don't fill"):
+        snapshot.rates(**search)
+
+
+def test_a_short_runs_live_time_is_its_mean_over_dt_beside_a_long_run(db):
+    pulses = np.r_[np.arange(10_000), 10_000 + np.arange(0, 40, 0.005)]
+    prompts = np.arange(10_040) + 1 / 3
+    kinds = [(times, np.zeros((3, len(times)))) for times in (prompts, pulses)]
+    snapshot = load_kinds(db, 10_040, lambda seconds: 1 + (seconds >= 10_000), *kinds)
+    veto = {"events": "kind == 1", "window": ["prompt - 1 ms", "delayed"]}
+    live = snapshot.live_time(prompt="kind == 0", delayed="kind == 0", window=[0, "1 ms"], vetoes=[veto])[
+        "live"
+    ]
+    assert live[1].as_py() == pytest.approx(28 * SECOND, rel=0.002)
+
+
+@pytest.mark.filterwarnings("ignore:A pair needs another event")
+@pytest.mark.parametrize(
+    "search",
+    [
+        {"prompt": "kind == 0"},
+        {"prompt": "kind == 0", "delayed": "kind == 2", "window": [0, "20 ms"]},
+        {"prompt": "kind == 1", "delayed": "kind == 0", "window": [0, "1 s"]},
+    ],
+    ids=["singles", "pairs", "many pairs"],
+)
+def test_the_error_is_the_spread_of_rows_that_share_a_third_event(db, search):
+    rng = np.random.default_rng(8)
+    kinds = [(rng.uniform(0, 4000, size), np.zeros((3, size))) for size in (80_000, 4000, 80_000)]
+    snapshot = load_kinds(db, 4000, lambda seconds: (seconds // 20).astype(int), *kinds)
+    near = {"mu": {"events": "kind == 1", "window": ["prompt - 1 s", "prompt - 1 ns"], "pick": "all"}}
+    if search["prompt"] == "kind == 1":
+        near["mu"]["events"] = "kind == 2"
+    rates = snapshot.rates(**search, near=near).to_pandas()
+    for swept in snapshot.sweep(
+        [{}, {"where": "mu_count > 0"}], output="rates", near=near, quality=STEADY, **search
+    ):
+        assert swept["error"].to_pylist() == rates.error.tolist()
+    assert rates.rate.std() == pytest.approx((rates.error**2).mean() ** 0.5, rel=0.2)
+
+
+@pytest.fixture(scope="module")
+def swamped(cluster):
+    """Each of 50 runs has 100 lone pairs, and one prompt with 50. The last run has 9 million pairs."""
+    lone, burst = np.arange(5000) / 10, np.arange(50) * 10 + 0.055
+    prompts = np.r_[lone, burst, np.full(3000, 505)]
+    delayed = np.r_[lone, np.repeat(burst, 50), np.full(3000, 505)] + 1e-6
+    noise = np.random.default_rng(9).uniform(500, 510, 1_000_000)
+    kinds = [(times, np.zeros((3, len(times)))) for times in (prompts, delayed, noise)]
+    snapshot = load_kinds(
+        cluster.connect("swamped"), 510, lambda seconds: (seconds // 10).astype(int), *kinds
+    )
+    return partial(snapshot.rates, prompt="kind == 0", delayed="kind == 1", window=[0, "1 ms"])
+
+
+def test_the_error_sees_a_small_burst_beside_millions_of_pairs(swamped):
+    assert swamped()["error"].to_pylist()[:50] == pytest.approx([(100 + 50**2) ** 0.5 / 10] * 50, rel=0.15)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each of so many rows has a coarse sketch")
+def test_the_error_is_a_bursts_in_thousands_of_rows_too(swamped):
+    rates = swamped(per="50 ms").to_pandas().query("count == 50")
+    assert rates.error.median() == pytest.approx(50 / 0.05, rel=0.1)
+
+
+def assert_true_or_refused(snapshot, truth, vetoes, **scope):
+    try:
+        rates = snapshot.rates(prompt="kind == 0 and r < 10 m", vetoes=vetoes, **scope)
+    except InputError as error:
+        assert "don't fill" in str(error)
+    else:
+        assert rates["rate"][0].as_py() == truth
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check has too few places and probes")
+def test_pairs_that_are_uneven_by_two_percent_are_noticed(db):
+    """The inner half of the volume is always vetoed, and has 49% of the pairs."""
+    rng = np.random.default_rng(10)
+    place = in_ball(rng, 300_000, 10_000)
+    place = place[:, (np.linalg.norm(place, axis=0) > 7937) | (rng.random(300_000) > 0.04)]
+    kinds = (rng.uniform(0, 100, place.shape[1]), place), (np.arange(0, 100, 0.5), np.zeros((3, 200)))
+    truth = pytest.approx(place.shape[1] / 100, rel=0.01)
+    assert_true_or_refused(load_kinds(db, 100, one_run, *kinds), truth, [after(1, 7.937)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any pair may be the product of any muon")
+def test_pairs_that_crowd_are_noticed_in_a_scope_far_shorter_than_the_veto(db):
+    rng = np.random.default_rng(11)
+    pairs, muons = ((rng.uniform(0, 1000, n), in_ball(rng, n, r)) for n, r in [(200_000, 4000), (6, 10_000)])
+    muons = np.r_[muons[0], 600], np.c_[muons[1], [0, 0, 0]]
+    times = [[EPOCH + 990 * SECOND, EPOCH + 1000 * SECOND]]
+    snapshot = load_kinds(db, 1000, one_run, pairs, muons)
+    assert_true_or_refused(snapshot, pytest.approx(200, rel=0.1), [after(900, 3)], times=times)

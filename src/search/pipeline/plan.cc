@@ -147,7 +147,7 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
                                : common_schema(*timeline, variants.get<std::vector<uint32_t>>());
   position_columns = find_position(schema());
   if (variants.is_null()) check_names(*this);
-  if (search().quality) off = search().quality->times_of(search().quality->off, *timeline);
+  if (search().quality) off = search().quality->times_of(search().quality->off, *timeline, &scope);
   if (request.output != SearchOutput::kLiveTime) keep_members_in_scope(request.search, off, *timeline);
   spell_out_equalities(request.search, schema());
   using enum SearchOutput;

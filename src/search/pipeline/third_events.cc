@@ -62,11 +62,17 @@ void expand(const Tuples& pairs, const Plan& plan, const NearPlan& near, std::ve
     sift(rows);
     if (rows.size() == 0) return;
     const Indices left(std::from_range, rows.near.columns.back().values<uint32_t>());
-    // For the error of a rate, each row's number among its pair's, from 1, takes the place of the count.
-    if (plan.request.output == SearchOutput::kRates)
+    // For the error of a rate, each row's number among its pair's, from 1, takes the place of the count, and
+    // the last column has the third event's row.
+    if (plan.request.output == SearchOutput::kRates) {
+      Column& thirds = rows.near.columns.back() = {Field{"#third", Type::kInt64},
+                                                   Bytes(left.size() * sizeof(int64_t), '\0')};
+      for (const auto [row, match] : std::views::zip(thirds.values<int64_t>(), left))
+        row = events.rows()[matches.events[match]];
       for (const auto [number, match] :
            std::views::zip(rows.near.columns[near.first_column].values<int64_t>(), left))
         number = ++kept[matches.anchors[match]];
+    }
     pager.add(rows, cursors.empty() ? cursors : picked(cursors, left));
   });
 }

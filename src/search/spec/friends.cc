@@ -42,6 +42,12 @@ std::string Position::outer(const std::string& name) const {
   return name;
 }
 
+bool reads_place_of_pair(const Expression& where) {
+  return std::ranges::any_of(where.inputs(), [](const expr::Input& input) {
+    return is_position(input) && input.subject != expr::Subject::kEvent;
+  });
+}
+
 void drop_cuts_on(const SpecEntry& columns, SearchSpec& search) {
   std::set<std::pair<expr::Source, std::string>> open;  // Those columns, and what depends on them.
   for (const SpecEntry& name : columns.items(SIZE_MAX)) open.emplace(expr::Source::kColumn, name.text());
@@ -50,29 +56,26 @@ void drop_cuts_on(const SpecEntry& columns, SearchSpec& search) {
     return std::ranges::any_of(
         value.inputs(), [&](const expr::Input& input) { return open.contains({input.source, input.name}); });
   };
-  // `other` is the subject that stands for the events which are looked at.
-  const auto is_open_around = [&](const Expression& value, expr::Subject other = expr::Subject::kEvent) {
-    return is_open(value) || (open.contains({expr::Source::kColumn, kLooksByPosition}) &&
-                              std::ranges::any_of(value.inputs(), [&](const expr::Input& input) {
-                                return is_position(input) && input.subject != other;
-                              }));
+  const auto names = [&](const std::string& look) {
+    return open.contains({expr::Source::kColumn, kLooksByPosition + look});
   };
-  const auto looks_at_it = [&](const LookSpec& look) {
-    return is_open(look.events) || is_open_around(look.where);
-  };
+  const auto looks_at_it = [&](const LookSpec& look) { return is_open(look.events) || is_open(look.where); };
   for (const ClassSpec& each : search.classes)
-    if (is_open(each.events) || is_open(each.with) || is_open_around(each.where, expr::Subject::kOther))
+    if (is_open(each.events) || is_open(each.with) || is_open(each.where) || names(each.name))
       open.emplace(expr::Source::kClass, each.name);
   for (const auto& [index, near] : std::views::enumerate(search.near)) {
-    const bool finds_others = looks_at_it(near.look) || (near.closeness && is_open_around(*near.closeness));
+    const bool finds_others =
+        looks_at_it(near.look) || (near.closeness && is_open(*near.closeness)) || names(near.look.name);
     if (finds_others && search.every_third == static_cast<size_t>(index)) search.every_third.reset();
     for (const std::string& name : near.columns())
       if (finds_others) open.emplace(expr::Source::kNear, name);
     for (const auto* values : {&near.outputs, &near.sums})
       for (const auto& [name, value] : *values)
-        if (is_open_around(value)) open.emplace(expr::Source::kNear, name);
+        if (is_open(value)) open.emplace(expr::Source::kNear, name);
   }
-  std::erase_if(search.vetoes, looks_at_it);
+  std::erase_if(search.vetoes, [&](const LookSpec& veto) {
+    return looks_at_it(veto) || (names("") && reads_place_of_pair(veto.where));
+  });
   std::erase_if(search.tables, is_open);
   for (Expression* cut : {&search.prompt, &search.delayed, &search.where})
     *cut = cut->relaxed(std::not_fn(is_open));

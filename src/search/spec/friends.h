@@ -29,8 +29,11 @@ class Position {
 
 // The key by which a request names columns whose cuts are to be left out. The gateway sets it.
 inline constexpr const char* kWithoutKey = "without";
-// Among those names, this leaves out the vetoes, classes and nears that go by the pair's position.
+// Among those names, this leaves out the vetoes that go by the pair's position. Before the name of a class or
+// near, it leaves that out.
 inline constexpr const char* kLooksByPosition = "#position";
+// Of a look's condition.
+bool reads_place_of_pair(const expr::Expression& where);
 // Makes the search pass all that it could, whatever those columns held.
 void drop_cuts_on(const SpecEntry& columns, SearchSpec& search);
 

@@ -181,7 +181,8 @@ std::optional<size_t> Quality::part_with(std::span<const int64_t> values) const 
   return part;
 }
 
-PartTimes Quality::times_of(std::span<const Entry> entries, const Timeline& timeline) const {
+PartTimes Quality::times_of(std::span<const Entry> entries, const Timeline& timeline,
+                            const PromptScope* scope) const {
   std::vector<std::pair<Nanos, Interval>> spans;  // By the run's number.
   if (std::ranges::any_of(entries, [](const Entry& entry) { return entry.runs.has_value(); })) {
     for (const auto& [run, span] : std::views::zip(timeline.runs, run_spans(timeline)))
@@ -193,6 +194,15 @@ PartTimes Quality::times_of(std::span<const Entry> entries, const Timeline& time
   };
   const TimeSet of_any_run = united({std::from_range, spans | std::views::values});
   const bool is_recording = !timeline.runs.empty() && timeline.runs.back().live;
+  // A search of no time is how a client has its keys checked.
+  TimeSet judged;
+  if (scope != nullptr && !is_accepted && !spans.empty())
+    judged =
+        PromptScope{scope->runs, scope->times.empty() ? TimeSet{kAllTime} : scope->times}.all_times(timeline);
+  const auto is_judged = [&](const TimeSet& times) {
+    return std::ranges::any_of(
+        times, [&](Interval each) { return !reaching(judged, each.start, each.end - 1).empty(); });
+  };
   PartTimes made;
   for (const Entry& entry : entries) {
     refuse_coarse_ends(entry.times, "quality", timeline);
@@ -205,8 +215,10 @@ PartTimes Quality::times_of(std::span<const Entry> entries, const Timeline& time
       const bool may_grow = std::cmp_less(times.size(), total_time(*entry.runs)) ||
                             (is_recording && holds(*entry.runs, timeline.runs.back().number) &&
                              !entry.times.empty() && entry.times.back().end > timeline.watermark);
-      times = common_times(united(std::move(times)), entry.times);
-      if (times.empty() && !entry.times.empty() && !entry.runs->empty() &&
+      times = united(std::move(times));
+      const bool matters = is_judged(times) || is_judged(entry.times);
+      times = common_times(times, entry.times);
+      if (matters && times.empty() && !entry.times.empty() && !entry.runs->empty() &&
           (!may_grow || times_without(entry.times, of_any_run).empty()))
         fail(Fault::kInput,
              "quality: an entry's times, from {} ns, lie outside its runs, from run {}, so it would take "
@@ -278,8 +290,9 @@ Json Quality::as_off(const PartTimes& times, const TimeSet& within) const {
 }
 
 std::shared_ptr<const Quality> read_quality(const SpecEntry& entry) {
-  entry.allow({"longest_gap", "parts", "off", "quiet", "undecided"});
+  entry.allow({"longest_gap", "parts", "off", "quiet", "undecided", "accepted"});
   auto quality = std::make_shared<Quality>();
+  quality->is_accepted = entry["accepted"].json() == true;
   if (const SpecEntry longest = entry["longest_gap"]; longest.given()) {
     quality->longest_gap = longest.offset();
     if (*quality->longest_gap <= 0) longest.refuse(R"(this must be above 0, such as "2 s".)");

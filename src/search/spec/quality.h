@@ -15,6 +15,8 @@ struct PartTimes {
   TimeSet of_any(std::span<const uint32_t> parts) const;  // Without `all`.
 };
 
+struct PromptScope;
+
 struct Quality {
   static constexpr size_t kMostParts = 16'384;
 
@@ -30,6 +32,8 @@ struct Quality {
   };
 
   std::optional<Nanos> longest_gap;
+  bool is_accepted =
+      false;  // On an earlier snapshot, so an entry's run may since have ended before its times.
   // Ordered by name. The parts are all combinations of their values, numbered from 0 with the last column
   // varying fastest. Without columns, the detector is part 0.
   std::vector<Column> columns;
@@ -46,8 +50,9 @@ struct Quality {
 
   // When `entries`, one of the three lists, hold. A run lasts from its first event or recorded time to its
   // last. Throws kInput for a time that looks like a date in a coarser unit, or an entry that can never
-  // hold.
-  PartTimes times_of(std::span<const Entry> entries, const Timeline& timeline) const;
+  // hold, if its runs or times lie in the `scope`.
+  PartTimes times_of(std::span<const Entry> entries, const Timeline& timeline,
+                     const PromptScope* scope = nullptr) const;
   // The cut on one event that fails it in the `own` times of its part.
   expr::Expression outside_own(const PartTimes& times) const;
   // As the key `quality` gives them: the parts, and as `off` what `times` has in common with `within`.

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <unordered_set>
 
+#include "expr/lookup.h"
 #include "expr/program.h"
 #include "search/spec/quality.h"
 #include "search/spec/shifts.h"
@@ -63,28 +64,65 @@ expr::Expression as_float(const expr::Expression& value, const expr::Span& use) 
 using Terms = std::vector<DigitsNeeded::Term>;
 
 // Adds the quotients and products that the value of `node` is made of. The value passes through sums,
-// choices, constant factors and a near's columns.
-void add_terms(const expr::NodePtr& node, const SearchSpec& search, Terms& terms) {
+// choices, constant factors and a near's columns. Once it `is_scaled` by a measured factor it passes no sum,
+// where it may be a small correction, as in `energy * (1 + time / 1000 d)`.
+void add_terms(const expr::NodePtr& node, const SearchSpec& search, Terms& terms, bool is_scaled = false) {
   using enum Op;
   const std::span operands(node->operands);
   if (node->op == kInput && node->input.source == expr::Source::kNear) {
     for (const NearSpec& near : search.near)
       for (const auto* values : {&near.outputs, &near.sums})
         for (const NamedValue& each : *values)
-          if (each.name == node->input.name) add_terms(each.value.shared_root(), search, terms);
+          if (each.name == node->input.name) add_terms(each.value.shared_root(), search, terms, is_scaled);
   } else if (node->op == kDivide || node->op == kMultiply) {
     for (size_t side = 0; side < (node->op == kDivide ? 1 : 2); ++side) {
       const expr::Expression own(operands[side]), factor(operands[1 - side]);
       const bool accepts_rounding = node->op == kMultiply && factor.root().op == kNumber &&
                                     !factor.root().number.integer && factor.root().number.real == 1;
       if (!own.inputs().empty() && !accepts_rounding) terms.push_back({own, expr::Expression(node)});
-      if (factor.root().is_condition() || factor.inputs().empty()) add_terms(operands[side], search, terms);
+      const bool varies = !factor.root().is_condition() && !factor.inputs().empty();
+      add_terms(operands[side], search, terms, is_scaled || varies);
     }
-  } else if (std::ranges::contains(std::array{kAdd, kSubtract, kNegate, kAbs, kMin, kMax, kWhere},
-                                   node->op)) {
+  } else if (std::ranges::contains(std::array{kNegate, kAbs, kMin, kMax, kWhere}, node->op) ||
+             (!is_scaled && (node->op == kAdd || node->op == kSubtract))) {
     for (const expr::NodePtr& operand : operands.subspan(node->op == kWhere ? 1 : 0))
-      add_terms(operand, search, terms);
+      add_terms(operand, search, terms, is_scaled);
   }
+}
+
+// The size of the term's operand where its product and both operands of `node` are of one size, within a
+// factor of two, and else 0. Only the last digits are then left. It has no condition, which one event could
+// not show.
+expr::Expression where_it_cancels(const DigitsNeeded::Term& term, const expr::Node& node) {
+  using enum Op;
+  using expr::Expression;
+  const auto size = [](const Expression& value) { return Expression::of(kAbs, {value}); };
+  const auto extreme = [&](Op op) {
+    const Expression of_sides =
+        Expression::of(op, {size(Expression(node.operands[0])), size(Expression(node.operands[1]))});
+    return Expression::of(op, {of_sides, size(term.product.value())});
+  };
+  const Expression ratio = Expression::of(kDivide, {extreme(kMin), extreme(kMax)});
+  const Expression cancels =
+      Expression::of(kInt, {Expression::of(kAdd, {ratio, Expression::of(expr::Number::of(0.5))})});
+  const Expression most =
+      Expression::of(kShiftLeft, {cancels, Expression::of(expr::Number::of(expr::Wide{62}))});
+  return Expression::of(kMin, {size(term.operand), most}, term.operand.root().span);
+}
+
+// A product with a float is one too.
+bool is_quotient(const DigitsNeeded::Term& term) {
+  const expr::Node& product = term.product.value().root();
+  return product.op == Op::kDivide || std::ranges::any_of(product.operands, [](const expr::NodePtr& each) {
+           return each->op == Op::kNumber && !each->number.integer;
+         });
+}
+
+// A constant or a table's cell is no finer than a quotient of its size.
+bool is_measured(const expr::NodePtr& value) {
+  return !expr::has_lookup(*value) &&
+         std::ranges::any_of(expr::Expression(value).inputs(),
+                             [](const expr::Input& input) { return input.name != "run"; });
 }
 
 // Last digits are needed for a whole part or a remainder, and to hold two large values against each other.
@@ -100,6 +138,11 @@ void add_digits_needed(const expr::Node& node, const SearchSpec& search, std::ve
     return;
   }
   add_terms(node.operands[1], search, sides[1]);
+  for (const size_t side : {0, 1})
+    for (const DigitsNeeded::Term& term : sides[side])
+      if (std::ranges::contains(term.operand.inputs(), "time", &expr::Input::name) && is_quotient(term) &&
+          is_measured(node.operands[1 - side]))
+        digits.push_back({node.span, {{where_it_cancels(term, node), std::nullopt}}, {}});
   // In a sum, an integer beside a float is a Conversion already.
   for (const size_t side : {0, 1})
     if (compares && !sides[1 - side].empty())
