@@ -19,6 +19,8 @@ The first try refused two of the examples on a minute of simulated data, at 86.4
 | Forgive what the events near a pair's own time cost | It also forgives that share of a true unevenness |
 | **Leave those events out, at the pair's place and in the volume alike** | Chosen. Under evenness the two agree exactly. In a scope shorter than the veto little is left to compare, so there only a cost that is too low shows |
 
+One example, without its cut on `distance`, is still refused at 86.5% for 89.1%. Half of its pairs then lie along the track of one shower, which lasts 3 s under a veto of 1.2 s. That is an uneven background, and `efficiency` settles it.
+
 Each run or interval is tested, and so are their twos, fours and so on. A row may have one pair, where four sigmas would be wrong, so the limit is Chernoff's bound, with the logarithm of the rows' number added.
 Background that the veto is there to remove can still raise this alarm, if it crowds where the muons always pass. `efficiency=["volume"]` settles that.
 

@@ -68,7 +68,9 @@ def test_gives_the_live_time_of_its_vetoes(name, snapshot):
     runs, search = settled(snapshot.live_time, search)  # A minute may have no event for a rare veto.
     runs = runs.to_pydict()
     assert 0 < sum(runs["live"]) < sum(runs["recorded"])
-    assert runs["live"] == snapshot.live_time(**search | {"where": "true"})["live"].to_pylist()
+    # Half of these pairs lie along one shower's track, which outlasts its veto.
+    loose, _ = settled(snapshot.live_time, search | {"where": "true"})
+    assert runs["live"] == loose["live"].to_pylist()
 
 
 @pytest.mark.parametrize("cuts", [STANDARD, LOOSE, OFF_TIME])
