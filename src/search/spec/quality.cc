@@ -200,8 +200,10 @@ PartTimes Quality::times_of(std::span<const Entry> entries, const Timeline& time
     judged =
         PromptScope{scope->runs, scope->times.empty() ? TimeSet{kAllTime} : scope->times}.all_times(timeline);
   const auto is_judged = [&](const TimeSet& times) {
-    return std::ranges::any_of(
-        times, [&](Interval each) { return !reaching(judged, each.start, each.end - 1).empty(); });
+    return std::ranges::any_of(times, [&](Interval each) {
+      const auto next = std::ranges::upper_bound(judged, each.start, {}, &Interval::end);
+      return next != judged.end() && next->start < each.end;
+    });
   };
   PartTimes made;
   for (const Entry& entry : entries) {
