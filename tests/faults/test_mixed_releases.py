@@ -118,7 +118,8 @@ def test_either_release_reads_what_this_one_wrote(old_program, tmp_path):
         move_all_to(program)
         check()
         finalise(machines.cluster)
-        assert rows_left(db) == 0
+        check()  # So far it has written the old release's format, which is now converted.
+        eventually(lambda: rows_left(db) == 0, PATIENCE)
         check()
 
 
