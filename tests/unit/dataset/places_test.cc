@@ -12,9 +12,8 @@ namespace {
 // A load that always wants a place, and gives it up whenever it is asked.
 class Greedy {
  public:
-  Greedy(Places& places, const std::string& user) : caller_{.user = user}, place_(places, caller_) {
-    caller_.gone = [this] { return has_gone_.load(); };
-  }
+  Greedy(Places& places, const std::string& user)
+      : caller_{.user = user, .gone = [this] { return has_gone_.load(); }}, place_(places, caller_) {}
   ~Greedy() { has_gone_ = true; }
 
   std::atomic<int> turns = 1;
