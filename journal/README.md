@@ -199,6 +199,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 
 ### One machine
 
+- [timed-0.10.0](measurements/timed-0.10.0.md): 0.10.0 beside 0.9.0, on drawn detectors, the mix and dear neighbours.
 - [drawn-detectors-0.9.0](measurements/drawn-detectors-0.9.0.md): 0.9.0 beside 0.8.0, on drawn detectors of 100 million entries.
 - [drawn-detectors-timed](measurements/drawn-detectors-timed.md): an earlier build, on six others. **Superseded** by [drawn-detectors-0.9.0](measurements/drawn-detectors-0.9.0.md).
 - [peers-0.9.0](measurements/peers-0.9.0.md): 0.9.0 beside DuckDB and Polars, and its other outputs.
