@@ -164,3 +164,9 @@ The second series had `rate = 2.5` in the script for both. No cheap search was r
 | 2.5 | New | 0 of 305 | 0.63; 0.82; 0.40; 0.54; 0.92; 1.16 | 0.63; 1.78; 0.39; 0.67; 0.70; 0.95 | 16 of 33 | 2; 2 |
 
 A dear search alone took 10 to 15 s. Sound nodes are still put on probation.
+
+## What stands in the way
+
+- **The mix.** Bands cut the off-time searches' reads by three quarters, but their CPU by only a third. [Their profile is flat](../decisions/bookmarks.md), and a veto now seeks each window in every band.
+- **The standard search** uses skims of pairs, which bands did not change. On the worst detectors those overflow the cache. The fixed cost, about 6 ms for five nodes, was not cut.
+- **Bands are not shown to be best overall.** They gain on the mix, which is what failed at full size, and lose up to 1.5 times on 5 of 42 cases.
