@@ -31,6 +31,7 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 - [A reprocessing on slow disks ended with "no progress"](silent-reads-of-saved-versions.md)
 - [The analysts' processes were killed at 7 GB](clients-of-7-gb.md)
 - [Voters asked for the lead with no fault](idle-bids-for-the-lead.md)
+- [A test with a false clock counted real pauses](false-clock-counts-real-pauses.md)
 
 ### Many users and datasets
 

@@ -83,6 +83,7 @@ def link(request, monkeypatch):
     monkeypatch.setattr(link.db, "action", lambda *_, **__: {})
     monkeypatch.setattr(link.db.gateways, "responsive", lambda: None)
     monkeypatch.setattr(gateways, "time", SimpleNamespace(monotonic=lambda: link.now))
+    monkeypatch.setattr(gateways, "perf_counter", lambda: 0.0)  # Or a real pause would add to the timeout.
     monkeypatch.setattr(gateways._Race, "_wait", wait_falsely)
     monkeypatch.setattr(sockets, "carried", lambda address, *_: 10_000 * link.moves(address))
     yield link
